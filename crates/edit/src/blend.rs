@@ -13,7 +13,8 @@ use crate::contest::{
 };
 use crate::hunks::require_whole;
 use crate::line::{
-    BYTE_ORDER_MARK, Line, LineId, id_set, ids, is_opaque, is_same_text, lines_of, own_lines, unmarked,
+    BYTE_ORDER_MARK, Line, LineId, id_set, ids, is_opaque, is_same_text, is_worded, lines_of, own_lines,
+    unmarked,
 };
 use crate::line_set::LineSet;
 use crate::merge::{merge_identified, overlay};
@@ -456,8 +457,7 @@ impl<'a> Blend<'a> {
                 Vec::from_iter(lines.iter().filter(|line| line.id().is_some_and(|id| added.contains(&id))));
             let is_typed = |line: &&Line| texts.contains(&line.text[..]);
             // A typed `}` or blank line does not show that the decider has merged this stretch by hand.
-            let is_merged =
-                adds.iter().any(|line| is_typed(line) && line.text.iter().any(u8::is_ascii_alphanumeric));
+            let is_merged = adds.iter().any(|line| is_typed(line) && is_worded(&line.text));
             let overlaps = |it: &&Change| it.before.start < end && start < it.before.end;
             if is_merged || near.iter().any(overlaps) || self.rewrite.touches(at) {
                 let is_replaced = |line: usize| near.iter().any(|it| it.before.contains(&line));

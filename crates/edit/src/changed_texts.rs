@@ -7,8 +7,8 @@ use ogv_core::{Contender, FileView};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::contest::sides;
-use crate::line::{Line, LineId};
-use crate::move_signs::{Arrivals, Exchange, Sign, is_worded};
+use crate::line::{Line, LineId, is_worded};
+use crate::move_signs::{Arrivals, Exchange, Sign};
 use crate::rewrite::Rewrite;
 use crate::version::Version;
 
@@ -36,7 +36,7 @@ impl<'l> Texts<'l> {
     }
 
     pub(crate) fn worded(&self) -> impl Iterator<Item = &'l [u8]> {
-        self.0.keys().copied().filter(|text| text.iter().any(u8::is_ascii_alphanumeric))
+        self.0.keys().copied().filter(|text| is_worded(text))
     }
 }
 

@@ -10,7 +10,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::contest::{contenders, copied_lines, lines_by};
 use crate::diff::diff;
-use crate::line::{Line, LineId, ids, line_ids};
+use crate::line::{Line, LineId, ids, is_worded, line_ids};
 use crate::repeats::keep_first;
 use crate::version::{Version, weave};
 
@@ -77,8 +77,7 @@ impl Given {
         // A merge by hand may have taken one of some equal lines for another, so those show no order.
         let mut counts = FxHashMap::<&[u8], usize>::default();
         base.iter().for_each(|line| *counts.entry(line.bare()).or_default() += 1);
-        let has_words = |line: &Line| line.text.iter().any(|it| !it.is_ascii() || it.is_ascii_alphanumeric());
-        let telling = base.iter().filter(|line| counts[line.bare()] == 1 && has_words(line));
+        let telling = base.iter().filter(|line| counts[line.bare()] == 1 && is_worded(&line.text));
         let [old, new] = [&*base, &*lines].map(|it| FxHashSet::from_iter(ids(it)));
         let is_moved = !ids(base).filter(|id| new.contains(id)).eq(ids(lines).filter(|id| old.contains(id)));
         // A last line with no newline would be joined to the one that it is put above.

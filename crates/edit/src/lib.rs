@@ -89,7 +89,7 @@ pub use diff::{Change, diff, diff_lines, substituted};
 pub use draft::{Claiming, Draft, MovedLines, Replaces, Targets};
 pub use joined_trace::{source_in, trace_joined};
 pub use kept_side::KeptSide;
-pub use line::BYTE_ORDER_MARK;
+pub use line::{BYTE_ORDER_MARK, is_worded};
 pub use line_starts::LineStarts;
 pub use lost_undo::{held_again, may_be_lost_undos};
 pub use markers::{has_markers, merge_with_markers};

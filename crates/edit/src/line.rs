@@ -64,6 +64,11 @@ pub(crate) fn bare(text: &[u8]) -> &[u8] {
     text.strip_suffix(b"\r\n").or(text.strip_suffix(b"\n")).unwrap_or(text)
 }
 
+/// Whether a text has a letter or a digit, in any script and encoding. A `}` or a blank line never tells which line it is.
+pub fn is_worded(text: &[u8]) -> bool {
+    text.iter().any(|byte| byte.is_ascii_alphanumeric() || !byte.is_ascii())
+}
+
 impl PartialEq for Line<'_> {
     fn eq(&self, other: &Self) -> bool {
         self.id() == other.id() && self.text == other.text

@@ -6,6 +6,8 @@ use std::collections::BTreeMap;
 
 use rustc_hash::FxHashSet;
 
+use crate::line::is_worded;
+
 /// How well an edit shows that it moved a text which it both removes and adds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Sign {
@@ -37,10 +39,6 @@ impl<'t> Exchange<'t> {
         let texts = |lines: &'t [T]| lines.iter().map(|it| it.as_ref().trim_ascii_end()).collect();
         Self { removed: texts(removed), added: texts(added), continues: false }
     }
-}
-
-pub(crate) fn is_worded(text: &[u8]) -> bool {
-    text.iter().any(|byte| byte.is_ascii_alphanumeric() || !byte.is_ascii())
 }
 
 /// The name to which a line gives a value.

@@ -12,9 +12,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::changed_texts::signs_of;
 use crate::contest::{in_tree, sides};
-use crate::line::{Line, ids_within, lines_of};
+use crate::line::{Line, ids_within, is_worded, lines_of};
 use crate::line_set::LineSet;
-use crate::move_signs::{Sign, is_worded};
+use crate::move_signs::Sign;
 use crate::rewrite::Rewrite;
 use crate::sieve::Sieve;
 use crate::standing::Standing;

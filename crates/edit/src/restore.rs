@@ -7,8 +7,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::anchors::anchors;
 use crate::ledger::{Ledger, Net, Request, Tally, Void, gap_makers};
-use crate::line::{Line, LineId, ending, finished, ids, is_same_text, join, run_of};
-use crate::move_signs::is_worded;
+use crate::line::{Line, LineId, ending, finished, ids, is_same_text, is_worded, join, run_of};
 use crate::order::{Order, Place};
 use crate::rewrite::Rewrite;
 use crate::struck::with_struck;

@@ -8,7 +8,7 @@ use rustc_hash::FxHashSet;
 
 use crate::Draft;
 use crate::diff::diff;
-use crate::line::{Line, LineId, ids};
+use crate::line::{Line, LineId, ids, is_worded};
 use crate::version::Version;
 
 /// Where half or more of a block that `version` brings back stands there `now` in its author's later words, puts those
@@ -47,9 +47,7 @@ pub(crate) fn use_later_lines<'a>(
         // Any two blocks may share a `}` or a blank line.
         let count = |is_lost: bool| {
             let lines = block.iter().zip(&lost).filter(|(_, it)| **it == is_lost);
-            lines
-                .filter(|(line, _)| line.text.iter().any(|it| it.is_ascii_alphanumeric() || !it.is_ascii()))
-                .count()
+            lines.filter(|(line, _)| is_worded(&line.text)).count()
         };
         if count(false) >= count(true) {
             let equals = later.into_iter().zip(new).filter(|(_, is_new)| !is_new);

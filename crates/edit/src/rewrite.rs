@@ -7,8 +7,7 @@ use rustc_hash::FxHashSet;
 
 use crate::diff::diff;
 use crate::hunks::{FileDraft, replacement, require_lines};
-use crate::line::{Line, LineId, ending, finished, ids};
-use crate::move_signs::is_worded;
+use crate::line::{Line, LineId, ending, finished, ids, is_worded};
 use crate::replacement::Replacement;
 use crate::standing::Standing;
 

@@ -15,7 +15,7 @@ use crate::changed_texts::moved_by;
 use crate::contest::sides;
 use crate::diff::diff;
 use crate::hunks::{FileDraft, replacement};
-use crate::line::{Line, LineId, ids, lines_of, own_lines};
+use crate::line::{Line, LineId, ids, is_worded, lines_of, own_lines};
 use crate::replacement::Replacement;
 
 /// The runs of old lines that the diff leaves in place, although they stand beside a line that is there once and
@@ -178,7 +178,7 @@ impl<'a> Doubts<'a> {
                 .extend(own_lines(view, side).iter().filter(|it| base.contains(it)).filter_map(Line::id));
             doubts.removed.extend(base.difference(&lines).filter_map(Line::id));
             let changed = base.symmetric_difference(&lines).map(|line| line.text.clone());
-            doubts.texts.extend(changed.filter(|text| text.iter().any(u8::is_ascii_alphanumeric)));
+            doubts.texts.extend(changed.filter(|text| is_worded(text)));
         }
         doubts
     }

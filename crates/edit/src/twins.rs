@@ -9,7 +9,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::Draft;
 use crate::contest::{contenders, lines_by};
 use crate::diff::diff;
-use crate::line::{Line, LineId, bare, each_line, ids};
+use crate::line::{Line, LineId, bare, each_line, ids, is_worded};
 use crate::sieve::Sieve;
 use crate::standing::Standing;
 use crate::version::Version;
@@ -116,11 +116,10 @@ impl Draft {
 fn pair<'a>(block: &[Line<'a>], others: &[&Line<'a>]) -> Vec<(LineId, Line<'a>)> {
     let changes = diff(block.iter().map(Line::bare), others.iter().map(|it| it.bare()));
     let end = crate::Change { before: block.len()..block.len(), after: others.len()..others.len() };
-    let has_words = |line: &Line| line.text.iter().any(|it| it.is_ascii_alphanumeric() || !it.is_ascii());
     let (mut pairs, mut done) = (Vec::new(), (0, 0));
     for change in changes.into_iter().chain([end]) {
         let run = &block[done.0..change.before.start];
-        if run.len() == block.len() || run.iter().any(has_words) {
+        if run.len() == block.len() || run.iter().any(|line| is_worded(&line.text)) {
             pairs.extend(ids(run).zip(others[done.1..].iter().copied().cloned()));
         }
         done = (change.before.end, change.after.end);

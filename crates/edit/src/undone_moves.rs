@@ -9,9 +9,8 @@ use ogv_core::{FileView, SourceIx, Span};
 use rustc_hash::FxHashMap;
 
 use crate::ledger::{Request, ids_of};
-use crate::line::LineId;
+use crate::line::{LineId, is_worded};
 use crate::line_set::LineSet;
-use crate::move_signs::is_worded;
 
 type Runs<'a> = &'a [Span<SourceIx>];
 

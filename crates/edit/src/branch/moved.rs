@@ -2,11 +2,11 @@
 
 use rustc_hash::FxHashMap;
 
-use crate::line::Line;
+use crate::line::{Line, is_worded};
 use crate::{Change, diff};
 
 fn is_telling(line: &&Line) -> bool {
-    line.text.iter().any(|it| !it.is_ascii() || it.is_ascii_alphanumeric())
+    is_worded(&line.text)
 }
 
 /// Each text that the base and ours have once, and that the merge has more or less often than theirs: those two counts.

@@ -83,7 +83,7 @@ pub async fn compare(client: &Client, oracle: &Oracle) -> Result<()> {
                 same_author += 1;
                 continue;
             }
-            let kind = if !texts[n].iter().any(u8::is_ascii_alphanumeric) {
+            let kind = if !ogv_edit::is_worded(texts[n]) {
                 "a blank line or a bracket"
             } else if texts.iter().filter(|text| **text == texts[n]).count() > 1 {
                 "a line that is in its file more than once"

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use ogv_core::{
     EditId, FileId, FileView, Lines, Piece, Signed, Source, SourceIx, Span, count_lines, limits, split_lines,
 };
-use ogv_edit::{Change, diff_lines, is_binary};
+use ogv_edit::{Change, diff_lines, is_binary, is_worded};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 /// An edit that wrote lines.
@@ -220,9 +220,7 @@ pub(super) fn reuse(bytes: &[u8], lines: &mut [Line], parents: &[&Text]) {
 
 /// Whether a line that is more than blank or punctuation is [`Line::Lost`].
 pub(super) fn has_lost(bytes: &[u8], lines: &[Line]) -> bool {
-    split_lines(bytes)
-        .zip(lines)
-        .any(|(text, line)| matches!(line, Line::Lost) && text.iter().any(u8::is_ascii_alphanumeric))
+    split_lines(bytes).zip(lines).any(|(text, line)| matches!(line, Line::Lost) && is_worded(text))
 }
 
 /// Finds who wrote lost lines, among the operations on their file: the edit that also wrote a neighbour, or else

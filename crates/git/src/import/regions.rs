@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use ogv_core::split_lines;
-use ogv_edit::{Change, changes_to_merge, diff};
+use ogv_edit::{Change, changes_to_merge, diff, is_worded};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 /// Some lines that one side has changed, or both have, in each version. An unchanged line stands between any two.
@@ -167,7 +167,7 @@ fn regions(changes: &[Vec<Change>; 2]) -> Vec<Region> {
 fn unique(versions: [&[&[u8]]; 3]) -> Vec<Unique> {
     let mut found = FxHashMap::<&[u8], ([Option<usize>; 3], bool)>::default();
     for (version, lines) in versions.into_iter().enumerate() {
-        for (at, line) in lines.iter().enumerate().filter(|(_, line)| is_telling(line)) {
+        for (at, line) in lines.iter().enumerate().filter(|(_, line)| is_worded(line)) {
             let (places, is_repeated) = found.entry(bare(line)).or_default();
             *is_repeated |= places[version].replace(at).is_some();
         }
@@ -193,11 +193,6 @@ pub(super) fn without_doubles(base: &[u8], [imported, ours, theirs]: [&[u8]; 3])
         }
     }
     lines.concat()
-}
-
-/// A `}` or a blank line never tells which line it is.
-pub(super) fn is_telling(line: &[u8]) -> bool {
-    line.iter().any(|byte| byte.is_ascii_alphanumeric() || !byte.is_ascii())
 }
 
 /// A line without its ending. A last line is the same line once another follows it.

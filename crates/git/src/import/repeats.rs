@@ -10,14 +10,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::api::Filter;
 use ogv_core::{FileId, FileView, Mode, OpId, RepoPath, Result, split_lines};
-use ogv_edit::{About, Draft, predict};
+use ogv_edit::{About, Draft, is_worded, predict};
 
 use super::blame::{has_text, is_text};
 use super::combine::holds;
 use super::importer::Importer;
 use super::owners::last_holder;
 use super::past::{LineId, Past};
-use super::regions::{Comparison, Region, bare, is_telling};
+use super::regions::{Comparison, Region, bare};
 use super::rival;
 use super::touched::{Touched, path_of};
 use crate::source::Version;
@@ -49,7 +49,7 @@ impl Importer<'_> {
         }
 
         let lines = worked_on.iter().flat_map(|it| &texts.theirs[it.theirs.clone()]);
-        let mut added = BTreeSet::from_iter(lines.filter(|line| is_telling(line)).map(|line| bare(line)));
+        let mut added = BTreeSet::from_iter(lines.filter(|line| is_worded(line)).map(|line| bare(line)));
         // One that stands elsewhere may be theirs, with its move taken back.
         let near = worked_on.iter().flat_map(|it| &texts.ours[it.ours.clone()]);
         texts.base.iter().chain(near).for_each(|line| _ = added.remove(bare(line)));
@@ -68,7 +68,7 @@ impl Importer<'_> {
         }
         // Later edits may have spent both gaps of a line that was put back.
         let places = gone.iter().flat_map(|it| it.ours.clone());
-        let telling = places.clone().map(|at| bare(texts.ours[at])).filter(|line| is_telling(line));
+        let telling = places.clone().map(|at| bare(texts.ours[at])).filter(|line| is_worded(line));
         for placer in past.placers(&telling.collect(), &places.map(|at| copies[at]).collect()).await? {
             by_maker.insert(placer, gone.clone());
         }
@@ -100,7 +100,7 @@ impl Importer<'_> {
         let places =
             texts.taken().into_iter().filter(|it| !texts.is_changed_here(it)).flat_map(|it| it.ours.clone());
         let mut gone = Vec::from_iter(places.map(line_at));
-        gone.retain(|(line, writer)| is_telling(line) && !stays.contains(line) && !past.is_shared(writer));
+        gone.retain(|(line, writer)| is_worded(line) && !stays.contains(line) && !past.is_shared(writer));
         if gone.is_empty() {
             return Ok(false);
         }
@@ -203,7 +203,7 @@ impl Importer<'_> {
                 files.extend(last_holder(client, &new.entry.path).await?);
             }
             let bytes = git.blob(new.blob)?;
-            let lines = split_lines(&bytes).filter(|line| is_telling(line));
+            let lines = split_lines(&bytes).filter(|line| is_worded(line));
             let lines = BTreeSet::from_iter(lines.map(bare));
             for file in files {
                 // What has no lines to be known by goes by its path alone.

@@ -9,13 +9,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gix::ObjectId;
 use ogv_core::{FileView, OpId, RepoPath, Result, split_lines};
-use ogv_edit::{Grain, diff_lines, merge};
+use ogv_edit::{Grain, diff_lines, is_worded, merge};
 
 use super::blame::{has_text, is_text};
 use super::combine::{Snapshot, converted_like, holds};
 use super::importer::{Importer, Unmerged};
 use super::order;
-use super::regions::{Comparison, is_telling};
+use super::regions::Comparison;
 use super::touched::{Exported, path_of};
 use crate::export::trailers::cut_of_export;
 use crate::source::{Change, Commit, Git, Version};
@@ -184,7 +184,7 @@ fn is_on_the_way(first: &Snapshot, middle: &Snapshot, last: &Snapshot) -> bool {
     // A commit may rewrite the very lines that the export removes, and owe it nothing.
     let is_telling = || {
         let lines = Vec::from_iter(split_lines(between));
-        diff_lines(old, between).into_iter().any(|it| lines[it.after].iter().any(|line| is_telling(line)))
+        diff_lines(old, between).into_iter().any(|it| lines[it.after].iter().any(|line| is_worded(line)))
             || merge(old, between, new, Grain::Apart).is_some_and(|merged| merged == *new)
     };
     has_mode

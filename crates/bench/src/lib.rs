@@ -83,6 +83,7 @@ pub struct Bench {
 
 impl Bench {
     /// Grants this share's keys and imports its files, unless they are there.
+    #[ogv_core::boxed(?Send)]
     pub async fn set_up(&self, load: &Load) -> Result<()> {
         self.own_part(load).await.map(drop)
     }
@@ -97,6 +98,7 @@ impl Bench {
     }
 
     /// Makes this share of the load, from `start` or else as soon as it is set up.
+    #[ogv_core::boxed(?Send)]
     pub async fn run(&self, load: &Load, start: Option<SystemTime>, report: Option<File>) -> Result<Record> {
         let (mut staff, survey) = self.own_part(load).await?;
         let files = survey.complete(&self.sponsor, load, &self.watcher).await?;

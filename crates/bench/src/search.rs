@@ -14,6 +14,7 @@ const HEADROOM_MS: f64 = 100.0;
 
 impl Bench {
     /// The run at the highest rate that held, or at the lowest tried if none did. A wrong answer ends the search.
+    #[ogv_core::boxed(?Send)]
     pub async fn search(&self, options: &Options) -> Result<Summary> {
         let lowest = options.hot_rate.map_or(LOWEST_RATE, |hot| hot.max(LOWEST_RATE));
         let (mut rate, mut failed, mut floor_ms) = (FIRST_RATE.max(lowest), f64::INFINITY, f64::INFINITY);

@@ -231,6 +231,7 @@ async fn is_late_copy(client: &Client, summary: &Summary) -> Result<bool> {
 }
 
 /// Every operation of every import, in the order of their commits.
+#[ogv_core::boxed(?Send)]
 pub async fn records(client: &Client) -> Result<Vec<Record>> {
     let mut found = Vec::new();
     search(client, |record| {
@@ -269,6 +270,7 @@ pub(crate) async fn last_before(client: &Client, number: u64) -> Result<Option<R
 }
 
 /// The token at which the tree is that of an imported commit, given by its id or the start of it.
+#[ogv_core::boxed(?Send)]
 pub async fn token_of(client: &Client, prefix: &str) -> Result<(ObjectId, Token)> {
     let prefix = prefix.to_ascii_lowercase();
     let filter = match prefix.len() {

@@ -82,6 +82,7 @@ impl Api {
     }
 
     /// Serves HTTP/1.1 or HTTP/2 until the connection ends.
+    #[ogv_core::boxed]
     pub async fn serve(&self, stream: Box<TlsStream>) {
         let hang_up = HangUp::default();
         tokio::select! {

@@ -136,6 +136,7 @@ impl Agent {
 }
 
 /// Answers on `host` until that is closed.
+#[ogv_core::boxed(?Send)]
 pub async fn serve(config: Config, host: UnixStream) -> Result<()> {
     let failed = |cause: String| Error::new(Code::Io, format!("the talk with the MCP host failed: {cause}"));
     let ((cancelled, heard), (input, output)) = (mpsc::channel(), host.into_split());

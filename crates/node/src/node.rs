@@ -45,6 +45,7 @@ pub struct Node(Arc<Service>);
 
 impl Node {
     /// Starts the node's tasks, and returns before it has caught up.
+    #[ogv_core::boxed]
     pub async fn start(config: Config) -> Result<Arc<Node>> {
         let Config { id, layout, secret, disk, network, seed, tuning, gauges, clock, grant } = config;
         let clock = Arc::new(Clock::new(clock));
@@ -205,16 +206,19 @@ impl Node {
     }
 
     /// Answers for a key that the caller has proved.
+    #[ogv_core::boxed]
     pub async fn answer(&self, key: PublicKey, request: Request) -> Result<Response> {
         self.0.answer(key, request).await
     }
 
     /// Answers a client until its connection ends.
+    #[ogv_core::boxed]
     pub async fn serve_client(&self, connection: Connection) {
         self.0.serve_client(connection).await;
     }
 
     /// Answers another node until its connection ends.
+    #[ogv_core::boxed]
     pub async fn serve_peer(&self, connection: Connection) {
         self.0.serve_peer(connection).await;
     }

@@ -36,6 +36,7 @@ pub struct Server {
 
 impl Server {
     /// Returns once it listens. It may still be catching up.
+    #[ogv_core::boxed]
     pub async fn start(config: Config) -> Result<Self> {
         let Secrets { secret, grant, identity } = files::read_secret(&config.folder.join(SECRETS))?;
         let layout = files::read_layout(&config.folder.join(LAYOUT))?;

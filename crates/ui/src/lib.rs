@@ -39,6 +39,7 @@ impl Ui {
     }
 
     /// Serves until the process ends.
+    #[ogv_core::boxed(?Send)]
     pub async fn serve(self, client: Client) -> Result<()> {
         let router = Router::new()
             .nest("/api", api::router(client))

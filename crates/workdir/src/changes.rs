@@ -242,6 +242,7 @@ impl WorkingCopy {
     }
 
     /// Each file as it was last seen or landed. With no client, it fails retryably unless all are kept here.
+    #[ogv_core::boxed(?Send)]
     pub async fn bases(&self, client: Option<&Client>, files: &[&Was]) -> Result<Vec<Content>> {
         let mut bases = self.bases.find(files.iter().map(|was| was.tracked.hash));
         let missing = Vec::from_iter(files.iter().filter(|was| !bases.contains_key(&was.tracked.hash)));

@@ -52,7 +52,13 @@ type Written = (FileId, RepoPath, Result<Tracked, String>);
 
 /// Checks out into `home.root`. That must be empty or missing, or hold a clone that was cut short, which this
 /// finishes. A new clone that fails for good leaves the directory as it was.
-pub async fn clone(client: &Client, home: &Home, what: Checkout, progress: Progress<'_>) -> Result<Cloned> {
+#[ogv_core::boxed(?Send)]
+pub async fn clone<'a>(
+    client: &'a Client,
+    home: &Home,
+    what: Checkout,
+    progress: Progress<'a>,
+) -> Result<Cloned> {
     let root = &home.root;
     let existed = root.exists();
     fs::create_dir_all(root).map_err(failed("create", root.display()))?;

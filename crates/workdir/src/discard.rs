@@ -17,6 +17,7 @@ impl WorkingCopy {
     /// client it fails retryably, and changes nothing, if it needs one.
     ///
     /// A land that is not confirmed may be in the tree already, so it is sent again first, and returned.
+    #[ogv_core::boxed(?Send)]
     pub async fn discard(
         &mut self,
         client: Option<&Client>,

@@ -19,6 +19,8 @@ use crate::tree::{Local, Tree};
 use crate::upload::{self, unsent};
 use crate::{GitRules, Progress, Skipped};
 
+type AskGitAbout<'a> = &'a (dyn Fn(&Path) -> Result<Option<InGit>> + Sync);
+
 /// What one task reads and signs, and how many such tasks run.
 const BATCH_BYTES: u64 = 4 << 20;
 const BATCHES_AT_ONCE: usize = 8;
@@ -34,13 +36,14 @@ pub struct Imported {
 ///
 /// An ignored file that is not committed, such as `.env`, was never meant to be
 /// shared. `ask_git` is given `directory`, and each nested repository. Without it, everything is taken.
-pub async fn import(
-    client: &Client,
+#[ogv_core::boxed(?Send)]
+pub async fn import<'a>(
+    client: &'a Client,
     directory: &Path,
-    ask_git: Option<impl Fn(&Path) -> Result<Option<InGit>> + Sync>,
+    ask_git: Option<AskGitAbout<'a>>,
     git_rules: GitRules,
     message: &str,
-    progress: Progress<'_>,
+    progress: Progress<'a>,
 ) -> Result<Imported> {
     let tree = Arc::new(Tree::open(&std::path::absolute(directory)?)?);
     let ask_git =

@@ -64,7 +64,13 @@ impl WorkingCopy {
     ///
     /// The signed bytes are saved before they are sent. Until they are confirmed nothing new is signed,
     /// so that work which piles up meanwhile goes out as one edit a track.
-    pub async fn land(&mut self, client: &Client, how: &Land<'_>, progress: Progress<'_>) -> Result<Landing> {
+    #[ogv_core::boxed(?Send)]
+    pub async fn land<'a>(
+        &mut self,
+        client: &'a Client,
+        how: &Land<'_>,
+        progress: Progress<'a>,
+    ) -> Result<Landing> {
         let resent = match self.unconfirmed()? {
             Some(op) if how.dry_run => {
                 fail!(Invalid, "land {} is not confirmed", op.short(); "run `ogv sync` first")

@@ -191,6 +191,7 @@ pub fn branch_of(home: &Home) -> Option<String> {
 }
 
 /// Fails if the copy's branch has ended and others have taken its name. It waits for no lock.
+#[ogv_core::boxed(?Send)]
 pub async fn require_same_branch(home: &Home, client: &ogv_client::Client) -> Result<()> {
     let state = Index::peek(&home.file("index"))?;
     let name = state.branching.name.as_deref().unwrap_or(ogv_client::MAIN);

@@ -54,6 +54,7 @@ impl State {
 
 impl WorkingCopy {
     /// A file that the client's cut has otherwise than the copy last saw or landed it, if there is any.
+    #[ogv_core::boxed(?Send)]
     pub async fn first_difference(&self, exact: &Client) -> Result<Option<RepoPath>> {
         let (candidates, mut same_names) = (self.candidates(exact).await?, Vec::new());
         for it in candidates.values() {

@@ -138,6 +138,7 @@ impl WorkingCopy {
 
     /// Pairs missing files with new ones that are much alike, for which it fetches the missing ones. It also
     /// fetches the rules that have gone, which may have hidden some of the new files.
+    #[ogv_core::boxed(?Send)]
     pub async fn find_moves(&self, client: &Client, survey: &mut Survey) -> Result<()> {
         let files = &mut survey.files;
         let rules = self.unknown_rules(files);

@@ -10,6 +10,7 @@ use crate::index::Updates;
 impl WorkingCopy {
     /// Makes this a working copy of `client`'s cluster, at `url`. No file is touched, and it may be done again.
     /// Gives the unconfirmed lands, undos and decisions that cannot be sent there.
+    #[ogv_core::boxed(?Send)]
     pub async fn move_to(&mut self, client: &Client, url: &str) -> Result<Vec<OpId>> {
         client.acknowledged().await?;
         let ((cut, now), mut state) = (client.cut().await?, self.state.clone());

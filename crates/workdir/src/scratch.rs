@@ -52,6 +52,7 @@ impl Scratch {
     /// The bases of all its trees must be of the same branch.
     ///
     /// It leaves out the files of the base that this disk cannot hold, and gives each with why.
+    #[ogv_core::boxed(?Send)]
     pub async fn fill(
         &mut self,
         TreeToTest { base, changes }: &TreeToTest,

@@ -27,11 +27,12 @@ const RETRIES: usize = 3;
 
 impl WorkingCopy {
     /// Also returns an earlier land, if it had to be sent again.
-    pub async fn sync(
+    #[ogv_core::boxed(?Send)]
+    pub async fn sync<'a>(
         &mut self,
-        client: &Client,
+        client: &'a Client,
         to: &SyncTo,
-        progress: Progress<'_>,
+        progress: Progress<'a>,
     ) -> Result<(Option<Landed>, Synced)> {
         let (strays, resent) = (self.bring_along()?, self.resend(client).await?);
         let client = &if to.switches { client.clone() } else { self.aim(client)? };

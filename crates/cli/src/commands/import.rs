@@ -44,7 +44,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         let own = if nearest.is_some_and(|top| !is_working_tree(top)) { in_ogv()? } else { None };
         own.map_or_else(in_git, |own| Ok(Some(own)))
     };
-    let ask_git = (!args.ignored).then_some(ask_git);
+    let ask_git = (!args.ignored).then_some(&ask_git as _);
     let (bar, request) =
         (progress("Importing"), ("import", std::path::absolute(&args.dir)?.into_os_string()));
     let importing = async |client: &Client| {

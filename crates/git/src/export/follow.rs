@@ -67,6 +67,7 @@ impl<'a> Mirror<'a> {
     }
 
     /// Adds commits for all that the client's cut has beyond the branch. A new branch gets the whole history.
+    #[ogv_core::boxed(?Send)]
     pub async fn catch_up(&mut self, client: &Client) -> Result<Exported> {
         let (exact, to) = (&client.snapshot().await?, self.to);
         let open = || Branch::open(to.repository, to.branch);

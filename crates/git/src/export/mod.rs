@@ -56,7 +56,20 @@ pub struct Exported {
 }
 
 /// Exports the client's cut as one commit. `progress` is told how many files are written, of how many.
-pub async fn export(client: &Client, to: &Export<'_>, progress: impl FnMut(u64, u64)) -> Result<Exported> {
+pub async fn export(
+    client: &Client,
+    to: &Export<'_>,
+    mut progress: impl FnMut(u64, u64),
+) -> Result<Exported> {
+    export_cut(client, to, &mut progress).await
+}
+
+#[ogv_core::boxed(?Send)]
+async fn export_cut(
+    client: &Client,
+    to: &Export<'_>,
+    progress: &mut dyn FnMut(u64, u64),
+) -> Result<Exported> {
     let client = &client.snapshot().await?;
     let branch = Branch::open(to.repository, to.branch)?;
     let imports = Imports::find(client, &branch.git).await?;

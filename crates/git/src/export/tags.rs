@@ -38,6 +38,7 @@ struct Line {
 
 impl Tags {
     /// Writes those whose cuts are within the client's, which the branch must have reached. A tag of Git's is never moved.
+    #[ogv_core::boxed(?Send)]
     pub async fn write(&mut self, exact: &Client, to: &Export<'_>) -> Result<Tagging> {
         let mut tags = exact.live().tags().await?;
         tags.retain(|it| !self.done.contains(&it.tag.name));

@@ -74,7 +74,17 @@ pub async fn import(
     client: &Client,
     git: &Git,
     what: &Import,
-    progress: impl FnMut(u64, u64),
+    mut progress: impl FnMut(u64, u64),
+) -> Result<Imported> {
+    import_commits(client, git, what, &mut progress).await
+}
+
+#[ogv_core::boxed(?Send)]
+async fn import_commits(
+    client: &Client,
+    git: &Git,
+    what: &Import,
+    progress: &mut dyn FnMut(u64, u64),
 ) -> Result<Imported> {
     let caller = client.welcome().await?.caller;
     if !caller.grant.vouch {

@@ -40,6 +40,7 @@ pub struct Founding {
 
 impl ClusterDir {
     /// Builds everything aside and moves it in, so that a failed restore leaves no half of a repository.
+    #[ogv_core::boxed]
     pub async fn found(path: &Path, founding: Founding) -> Result<Self> {
         files::make_private_directory(path)?;
         let (lock, draft) = (File::open(path)?, path.join(DRAFT));

@@ -8,7 +8,7 @@ Area: Decisions
 
 **Fix.** Between files, such a keep is [refused](keep-takes-no-opposite-edit-of-another-file-for-a-move.md). If its file has the text more than once, a swap looks just like two opposite edits. A keep that would put one of them back unchanged is then refused, and a merged file decides it.
 
-**What no fix can tell.** If the kept side rewrites that repeated line itself, it still replaces the rival's, and the result lists that as removed. Those are the very operations of [two opposite flags](keep-spares-a-rivals-opposite-change-elsewhere.md), where no other answer is right. Only a refusal would serve both, and it would stop the plain keep of a flag. So `keep-that-rewrites-a-swapped-line-loses-no-other.py` is expected to fail.
+**What no fix can tell.** If the kept side rewrites that repeated line itself, it still replaces the rival's, and the result lists that as removed. Those are the very operations of [two opposite flags](keep-spares-a-rivals-opposite-change-elsewhere.md), where no other answer is right. Only a refusal would serve both, and it would stop the plain keep of a flag. Since 0.6 both are refused, by [the count of lines](../counting-a-decisions-lines.md).
 
 **Test.** `checks/bugs/tests/decisions/keep-loses-no-line-that-changed-places-with-another.py`.
 

@@ -6,7 +6,7 @@ Area: Decisions
 
 **Cause.** A double was named only if exactly one copy stood in the file already.
 
-**Fix.** It is also named if the decision itself puts in copies by two writers. That it is [there twice](keeping-all-doubles-no-line-that-both-moved.md) is still open.
+**Fix.** It is also named if the decision itself puts in copies by two writers. Since 0.6 the decision is refused, by [the count of lines](../counting-a-decisions-lines.md).
 
 **Test.** `checks/bugs/tests/decisions/keeping-all-names-a-line-that-two-held-edits-moved.py`.
 

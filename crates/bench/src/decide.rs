@@ -87,7 +87,7 @@ fn rival(run: &Arc<Run>, conflict: &Conflict, way: Way, rng: &mut SmallRng) {
     };
     run.spawn(|run| async move {
         match choose(&run, &run.agents[who], &seen, choice).await {
-            Err(error) if error.code == Code::Invalid => run.count(Count::NotTaken),
+            Err(error) if matches!(error.code, Code::Invalid | Code::Ambiguous) => run.count(Count::NotTaken),
             outcome => {
                 if let Some(landed) = run.note("a rival decision", outcome).filter(|landed| landed.saved) {
                     run.count(Count::RivalDecisions);

@@ -18,6 +18,7 @@ use crate::line::{
 };
 use crate::line_set::LineSet;
 use crate::merge::{merge_identified, overlay};
+use crate::newcomers::inserted;
 use crate::pool::Pool;
 use crate::reorder::other_halves;
 use crate::retyped::use_later_lines;
@@ -46,6 +47,8 @@ pub(crate) struct Blend<'a> {
     entries_gaps: OnceCell<Vec<Range<u32>>>,
     /// The entries that stand among the lines which a kept edit removes.
     unseen_entries: FxHashSet<LineId>,
+    /// The lines that have come since between two neighbours of a rival's side, in place of none.
+    pub newcomers: FxHashSet<LineId>,
 }
 
 impl<'a> Blend<'a> {
@@ -67,6 +70,7 @@ impl<'a> Blend<'a> {
             rivals_gaps,
             entries_gaps: OnceCell::new(),
             unseen_entries: FxHashSet::default(),
+            newcomers: FxHashSet::default(),
             settled: edits.map(|each| view.source(each.source).edit).collect(),
         }
     }
@@ -219,7 +223,7 @@ impl<'a> Blend<'a> {
     /// The lines of `version`, with what others than its `rivals` have done beside the contest. The `restored` lines are
     /// no rival's work.
     fn in_place_of(
-        &self,
+        &mut self,
         version: &Version<'a>,
         rivals: &[&'a Side],
         restored: &FxHashSet<LineId>,
@@ -291,6 +295,9 @@ impl<'a> Blend<'a> {
             decided.retain(|line| !line.id().is_some_and(comes_back));
             lines = overlay(&contested, &decided, &lines);
             contested = decided;
+        }
+        if contested != now {
+            self.newcomers.extend(inserted(&contested, now));
         }
         let lines = &lines;
         let mut merged = overlay(&contested, now, lines);

@@ -116,6 +116,12 @@ pub(crate) fn ends<'a>(edits: &[&'a Contender]) -> Vec<&'a Contender> {
     edits.iter().copied().filter(|each| !under.contains(&each.source)).collect()
 }
 
+/// Those of `edits` that are built on none of the others.
+pub(crate) fn roots<'a>(edits: &[&'a Contender]) -> Vec<&'a Contender> {
+    let all = BTreeSet::from_iter(edits.iter().map(|each| &each.source));
+    edits.iter().copied().filter(|each| !each.builds_on.iter().any(|it| all.contains(it))).collect()
+}
+
 /// When a held edit's lines were written. An undo's copy of it has the undo's stamp, and only its lines tell.
 pub(crate) fn written_at(view: &FileView, edit: &Contender) -> u64 {
     let stamp = view.source(edit.source).stamp;

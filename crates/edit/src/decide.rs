@@ -5,15 +5,15 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use ogv_core::{
-    Conflict, ConflictId, ConflictKind, Contender, EditId, Entry, FileView, Mode, Proposal, Result, Side,
-    SourceIx, TrackKind, fail, split_lines,
+    Conflict, ConflictId, ConflictKind, Contender, EditId, Entry, FileId, FileView, Mode, Proposal, Result,
+    Side, SourceIx, TrackKind, fail, split_lines,
 };
 use rustc_hash::FxHashSet;
 
 use crate::blend::Blend;
 use crate::contest::{
     Contest, chosen_by, contenders, copied_lines, ends, find_conflict, has_hunks, in_tree, is_decision,
-    is_disturbed, lines_by, sides, with_sides, written_at,
+    is_disturbed, lines_by, only_adds, roots, sides, with_sides, written_at,
 };
 use crate::decision::{Decision, Treatment};
 use crate::draft::has_lines;
@@ -21,6 +21,7 @@ use crate::given::Given;
 use crate::hunks::require_whole;
 use crate::line::{ids, join, lines_of};
 use crate::line_set::LineSet;
+use crate::recount::Parties;
 use crate::replacement::Replacement;
 use crate::rewrite::Rewrite;
 use crate::standing::{Present, Standing};
@@ -161,11 +162,27 @@ pub fn kept_with<'a>(
     taken
 }
 
+impl Case<'_> {
+    /// The lines that keeping a held edit would take out of each file, as places in that, by the views alone.
+    pub fn lines_replaced_by(&self, kept: EditId) -> Result<BTreeMap<FileId, Vec<usize>>> {
+        let mut draft = Draft::new();
+        draft.close(self, &Decision::Keep(kept))?;
+        let places = |view: &FileView| match draft.changed.get(&view.file) {
+            Some(file) if file.entry() == Some(&None) => Vec::from_iter(0..view.total_lines as usize),
+            Some(file) => Standing::of(view).places_of(&file.taken_out),
+            None => Vec::new(),
+        };
+        Ok(self.files().map(|(view, _)| (view.file, places(view))).collect())
+    }
+}
+
 /// The lines that a view must hold for its original edits to be combined.
 pub fn lines_needed(view: &FileView) -> Range<u32> {
     let held = || contenders(view).filter(|each| !each.in_tree);
     if view.conflicts.iter().any(|conflict| conflict.kind.track() != Some(TrackKind::Content))
         || held().any(|each| each.settles.is_empty() && copied_lines(view, each).next().is_some())
+        // A line that one has moved is counted in the whole file.
+        || held().any(|each| !sides(each).is_empty() && !only_adds(view, each))
     {
         return 0..view.total_lines;
     }
@@ -175,7 +192,8 @@ pub fn lines_needed(view: &FileView) -> Range<u32> {
 
 impl Draft {
     /// Closes a conflict. The view is of the whole file, and `others` has the [`other_files`](crate::other_files).
-    /// Fails with `Code::Ambiguous` where contenders cannot be merged, and then adds nothing.
+    /// Fails with `Code::Ambiguous` where contenders cannot be merged, and then adds nothing. It may leave
+    /// [`Draft::recounts`] to check.
     pub fn decide(
         &mut self,
         view: &FileView,
@@ -373,13 +391,7 @@ impl Draft {
                 passed = blend.write(merged, &shown, Vec::new(), if *takes_the_rest { held } else { &[] })?;
             }
         }
-        let mut rewrite = blend.rewrite;
-        if let Treatment::Take(taken) = &treatment {
-            self.keep_moved_lines_once(&mut rewrite, taken, &rivals)?;
-        }
-        if let Treatment::Take(_) | Treatment::Combine { .. } = treatment {
-            self.name_doubled_lines(&rewrite, &carried);
-        }
+        let mut rewrite = self.finish_blend(blend, &treatment, [&carried, &settled, &rivals])?;
         let originals = settled.iter().filter(|each| each.settles.is_empty());
         let copies = FxHashSet::from_iter(originals.flat_map(|each| copied_lines(view, each)));
         let counts_on_lines =
@@ -403,6 +415,7 @@ impl Draft {
             replacements.is_empty() && matches!(treatment, Treatment::Take(_) | Treatment::Combine { .. });
         self.settle_by(view, replacements, &settled, &rivals.repeat(1 + usize::from(is_agreed)))?;
         self.file(view).placed.extend(&placed);
+        self.file(view).taken_out.extend(ids(&removed));
         self.account.remove(view, &removed);
         if matches!(treatment, Treatment::Take(_)) {
             // A lost merge that is taken settles what it had left out, too.
@@ -427,6 +440,30 @@ impl Draft {
         self.drop_all(view, held, &[]);
         self.file(view).leaves_a_target = Some(is_target);
         self.fit_link(view)
+    }
+
+    /// Spares the lines that are no part of the contest, and counts what is left. The `carried` edits are those whose
+    /// text it has, and the `settled` ones are open.
+    pub(crate) fn finish_blend<'a>(
+        &mut self,
+        Blend { mut rewrite, newcomers, .. }: Blend<'a>,
+        treatment: &Treatment<'a>,
+        [carried, settled, rivals]: [&[&'a Contender]; 3],
+    ) -> Result<Rewrite<'a>> {
+        let (taken, first) = match treatment {
+            Treatment::Take(taken) => {
+                self.keep_moved_lines_once(&mut rewrite, taken, rivals)?;
+                self.spare_newcomers(&mut rewrite, &newcomers, &[carried, rivals].concat())?;
+                (taken.clone(), roots(carried))
+            }
+            Treatment::Combine { revives, .. } => {
+                (ends(&with_text(rewrite.view, settled, *revives)), roots(carried))
+            }
+            Treatment::Revert => (Vec::new(), rivals.to_vec()),
+            Treatment::Write { .. } => return Ok(rewrite),
+        };
+        self.count_lines(&rewrite, &Parties { taken: &taken, first, rivals })?;
+        Ok(rewrite)
     }
 
     fn settle_by(

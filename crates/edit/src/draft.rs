@@ -57,6 +57,12 @@ pub struct Draft {
     /// Of a decision, the lines that its [later writers](crate::later_writers) have moved, and those that its rivals have
     /// moved from other files.
     pub moved: MovedLines,
+    /// Of a decision, the lines that those later writers have only added.
+    pub inserted: crate::Insertions,
+    /// Of a decision, what its caller must still check before it is signed.
+    pub recounts: Vec<crate::Recount>,
+    /// It is a bot's, which leaves open what it would have to recount.
+    pub(crate) is_routine: bool,
     /// Of a decision, what the writers that [may have twins](crate::may_have_twins) replace.
     pub replaces: Replaces,
     /// The least stamp that it should be signed with.
@@ -336,6 +342,7 @@ impl Draft {
             undos: self.undos.clone(),
             waiting: self.waiting.clone(),
             moved: self.moved.clone(),
+            inserted: self.inserted.clone(),
             replaces: self.replaces.clone(),
             ..Draft::new()
         };
@@ -354,6 +361,7 @@ impl Draft {
         self.copied.join(&other.copied);
         self.tolerant.extend(other.tolerant);
         self.ousted.extend(other.ousted);
+        self.recounts.extend(other.recounts);
         self.not_before = self.not_before.max(other.not_before);
         self.after_deletes = self.after_deletes.max(other.after_deletes);
         self.account.join(other.account);

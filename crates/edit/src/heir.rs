@@ -58,17 +58,14 @@ impl Draft {
         let rivals = Vec::from_iter(in_tree(conflict).filter(|each| each.track == TrackKind::Content));
         let mut blend = Blend::new(view, settled, &rivals);
         match treatment {
-            Treatment::Take(taken) => {
-                blend.take(taken, settled, &rivals, self)?;
-                self.keep_moved_lines_once(&mut blend.rewrite, taken, &rivals)?;
-            }
+            Treatment::Take(taken) => blend.take(taken, settled, &rivals, self)?,
             Treatment::Combine { grain, revives } => {
                 blend.combine(&with_text(view, settled, *revives), &rivals, *grain, self)?
             }
             Treatment::Revert | Treatment::Write { .. } => unreachable!("these take no edit"),
         }
-        self.name_doubled_lines(&blend.rewrite, settled);
-        let (mut rewrite, old) = (Rewrite::new(heir), blend.rewrite);
+        let old = self.finish_blend(blend, treatment, [settled, settled, &rivals])?;
+        let mut rewrite = Rewrite::new(heir);
         let places = FxHashMap::from_iter(ids(&rewrite.standing).zip(0u32..));
         let place = |at: u32| {
             places.get(&old.standing.get(at.checked_sub(view.first_line)? as usize)?.id()?).copied()

@@ -24,6 +24,8 @@ pub(crate) struct FileDraft {
     settled: BTreeSet<(EditId, TrackKind)>,
     /// The lines that its decisions have put in the file.
     pub placed: FxHashSet<LineId>,
+    /// Those that they have taken out.
+    pub taken_out: FxHashSet<LineId>,
     /// The last path of a file that was joined to this one, if the draft makes its held edits here.
     pub joined: Option<RepoPath>,
     pub copied: Copied,

@@ -1,8 +1,8 @@
-//! Judges each moved line in what a decision would leave, so that none is lost, or there twice without a word.
+//! Judges each moved line in what a decision would leave, so that it is there once.
 //!
 //! A move is stored as a removal and an insertion, and only their text ties the two. So a line counts only if it has
 //! a letter or a digit, and its [`Sign`] shows a move. The lines that moved along
-//! with it share its fate.
+//! with it share its fate. A wrong guess here is caught by the [count](crate::recount).
 
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
@@ -115,19 +115,6 @@ fn lost_and_doubled(rewrite: &Rewrite, matters: impl Fn(&Line) -> bool) -> [Vec<
         let found = counts.values().filter(|(change, places)| change.signum() == wanted && places.len() == 1);
         Vec::from_iter(BTreeSet::from_iter(found.map(|(_, places)| places[0])))
     })
-}
-
-/// Where a rewrite first puts in each text that counts and `matters`, of which it adds lines by several writers.
-fn put_in_twice(rewrite: &Rewrite, matters: impl Fn(&Line) -> bool) -> Vec<usize> {
-    let (balance, mut first, mut found) = (balance_by_text(rewrite), FxHashMap::default(), Vec::new());
-    for (at, new) in rewrite.changes() {
-        for line in new.iter().filter(|it| balance[text(it)] > 1 && is_worded(&it.text) && matters(it)) {
-            let writer = line.id().map(|id| id.0);
-            let (place, other) = *first.entry(text(line)).or_insert((at.start, writer));
-            found.extend((other != writer).then_some((place - rewrite.view.first_line) as usize));
-        }
-    }
-    found
 }
 
 /// How many more lines of each text a rewrite leaves.
@@ -276,38 +263,19 @@ impl Draft {
                 "give the merged file"
             );
         }
-        self.remark(view, staying, |lines| format!("{lines} had only been moved there, and stayed"));
+        self.name_staying(view, staying);
         Ok(())
     }
 
-    /// Names the lines that `rewrite` leaves twice, as one of `edits` has them in another place than the tree.
-    pub(crate) fn name_doubled_lines<'a>(&mut self, rewrite: &Rewrite<'a>, edits: &[&'a Contender]) {
-        let (view, lines) = (rewrite.view, shown(rewrite.view, edits));
-        let [base, side] = lines.each_ref().map(|it| ByText::of(it));
-        // Equal lines that two authors have each written are two lines.
-        let own = FxHashSet::from_iter(edits.iter().map(|it| view.source(it.source).edit));
-        let is_older = |line: &Line| line.id().is_some_and(|id| !own.contains(&id.0));
-        let matters = |line: &Line| base.has(line) || side.like(line).any(is_older);
-        let [_, doubled] = lost_and_doubled(rewrite, matters);
-        let doubled = BTreeSet::from_iter(doubled.into_iter().chain(put_in_twice(rewrite, matters)));
-        self.remark(view, doubled, |lines| {
-            format!("{lines} had been moved there, and is now in the file twice")
-        });
-    }
-
     /// One remark for each run of these standing lines.
-    fn remark(
-        &mut self,
-        view: &FileView,
-        places: impl IntoIterator<Item = usize>,
-        say: impl Fn(String) -> String,
-    ) {
+    fn name_staying(&mut self, view: &FileView, places: BTreeSet<usize>) {
         let lines = Vec::from_iter(places.into_iter().map(|at| view.first_line + at as u32));
         for run in lines.chunk_by(|a, b| a + 1 == *b) {
-            let reason = say(match run {
+            let lines = match run {
                 [first, .., last] => format!("the block at lines {} to {}", first + 1, last + 1),
                 _ => format!("line {}", run[0] + 1),
-            });
+            };
+            let reason = format!("{lines} had only been moved there, and stayed");
             self.account
                 .left
                 .push((Left { path: view.last_entry.path.clone(), line: Some(run[0]), reason }, None));

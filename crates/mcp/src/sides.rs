@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use ogv_client::reader::state_of;
-use ogv_client::report::{Conflict, Contender, Proposes, Side, Suggested};
-use ogv_client::{Told, TracedHunk};
+use ogv_client::report::{Conflict, Contender, Credit, Proposes, Side, Suggested};
+use ogv_client::{Rewrite, Told, TracedHunk};
 use ogv_core::{OpId, split_lines};
 use ogv_edit::diff_lines;
 
@@ -40,20 +40,24 @@ pub fn rows(conflict: &Conflict, agent: OpId) -> (Vec<String>, usize) {
         state_of(conflict)
     )];
     let rewritten = conflict.rewrites();
-    let writers = rewritten.iter().flat_map(|side| &side.rewritten_by);
-    let writers = BTreeSet::from_iter(writers.map(|by| format!("{} by {}", by.op.short(), page::who(by))));
-    if !writers.is_empty() {
-        rows.push(format!(
-            "rewritten since in {}, which keeping a held contender replaces",
-            page::some(writers.into_iter())
-        ));
-    }
+    let names = |of: for<'r> fn(&'r Rewrite) -> &'r [&'r Credit]| {
+        let all = rewritten.iter().flat_map(of).map(|by| format!("{} by {}", by.op.short(), page::who(by)));
+        Some(BTreeSet::from_iter(all)).filter(|it| !it.is_empty()).map(|it| page::some(it.into_iter()))
+    };
+    rows.extend(
+        names(|it| &it.replaced)
+            .map(|by| format!("rewritten since in {by}, which keeping a held contender replaces")),
+    );
+    rows.extend(
+        names(|it| &it.spared)
+            .map(|by| format!("written since in {by}, which stays if a held contender is kept")),
+    );
     let mut needed = rows.len();
     for contender in &conflict.contenders {
         contender_rows(&mut rows, conflict, contender);
         needed = if contender.credit.grant == agent { needed } else { rows.len() };
     }
-    for side in rewritten {
+    for Rewrite { side, .. } in rewritten {
         rows.push(format!("{}, in the tree now", place(conflict, side)));
         rows.extend(marked('=', split_lines(side.now.as_deref().unwrap_or_default())));
         needed = rows.len();

@@ -47,15 +47,13 @@ impl Snapshot {
             if beside.is_empty() {
                 continue;
             }
-            let mut packs = match starts.get(&view.file) {
+            let start = match starts.get(&view.file) {
                 Some(start) => start.clone(),
                 // A held delete shows the whole file, and has no version of its own to start from.
                 None if matches!(held_name(view, reading.id), Some((_, None))) => continue,
                 None => self.oldest_start(reading, view).await?,
             };
-            packs.add(view.source(0).receipt.position);
-            let start = Token { cluster: self.token().cluster, packs };
-            let then = self.at(start).read(Target::File(view.file), Wanted::default()).await?;
+            let then = self.version_at(view, start).await?;
             if let Some(line) = first_disturbed(view, &beside, &then) {
                 return Err(may_undo_work(path, line));
             }
@@ -68,7 +66,18 @@ impl Snapshot {
         let conflict = open(view, reading.id)?;
         let held = conflict.contenders.iter().chain(&conflict.behind);
         let first = held.filter(|each| !each.in_tree && each.builds_on.is_empty());
-        let first = Vec::from_iter(first.map(|each| view.source(each.source).edit));
+        self.common_start(&Vec::from_iter(first.map(|each| view.source(each.source).edit))).await
+    }
+
+    /// A file at a cut, or as it was created if that is later.
+    pub(crate) async fn version_at(&self, view: &FileView, mut packs: Cut) -> Result<FileView> {
+        packs.add(view.source(0).receipt.position);
+        let start = Token { cluster: self.token().cluster, packs };
+        self.at(start).read(Target::File(view.file), Wanted::default()).await
+    }
+
+    /// What the authors of some edits of one file had all seen of it.
+    pub(crate) async fn common_start(&self, first: &[EditId]) -> Result<Cut> {
         let operations = self.by_id(first.iter().map(|edit| edit.op).collect()).await?;
         // An edit of format 1 does not say how far its author had read, but for the gaps that it spends.
         let had_read = |id: &EditId| {

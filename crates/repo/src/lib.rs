@@ -53,6 +53,7 @@ mod renewal;
 pub mod report;
 mod reporter;
 mod resolve;
+mod rewrites;
 mod rules;
 mod search;
 #[doc(hidden)]
@@ -106,6 +107,7 @@ pub use plan::{Parcel, Plan, Remake, Staged};
 pub use recall::{Recall, Withdrawal};
 pub use remedy::{Remedy, Rule, Tool};
 pub use resolve::{Resolver, Round};
+pub use rewrites::Rewrite;
 pub use rules::{RULES_PATH, Rules};
 pub use search::{Found, by_name};
 pub use seen::{Seen, Sight};

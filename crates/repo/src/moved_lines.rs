@@ -1,12 +1,10 @@
-//! Finds the lines that were moved into the stretches which a decision replaces, where no side shows the move.
+//! Finds the lines that were moved or only added into the stretches which a decision replaces, where no side shows that.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::api::Target;
 use ogv_core::{Edit, EditId, Result, Wanted, split_lines};
-use ogv_edit::{
-    Arrivals, Decision, Exchange, MovedLines, Sign, later_movers, later_writers, texts_taken_over,
-};
+use ogv_edit::{Arrivals, Decision, Draft, Exchange, Sign, later_movers, later_writers, texts_taken_over};
 
 use crate::Snapshot;
 use crate::decide::contenders;
@@ -16,10 +14,14 @@ use crate::undone_paths::deletes;
 
 impl Snapshot {
     /// As a rule nobody else has written there and the rival has changed one file, and then this reads nothing.
-    pub(crate) async fn moved_lines(&self, reading: &Reading, decision: &Decision) -> Result<MovedLines> {
-        let mut moved = MovedLines::new();
+    pub(crate) async fn trace_later_lines(
+        &self,
+        draft: &mut Draft,
+        reading: &Reading,
+        decision: &Decision,
+    ) -> Result<()> {
         if !contenders(reading).any(|(source, it)| !it.in_tree && *decision == Decision::Keep(source.edit)) {
-            return Ok(moved);
+            return Ok(());
         }
         let later = BTreeSet::from_iter(
             reading.case().files().flat_map(|(view, it)| &later_writers(view, it) | &later_movers(view, it)),
@@ -34,6 +36,9 @@ impl Snapshot {
         let (traced, mut by_op) =
             (Box::pin(tracer.hunks_of_each(&written)).await?, BTreeMap::<_, Vec<_>>::new());
         for ((writer, edit), hunks) in writers.into_iter().zip(written).zip(traced) {
+            for hunk in hunks.iter().filter(|it| it.removed.is_empty() && later.contains(&writer)) {
+                draft.inserted.entry(writer).or_default().extend(hunk.added.iter().cloned());
+            }
             if hunks.iter().any(|it| !it.added.is_empty()) {
                 by_op.entry(writer.op).or_default().push((writer, edit.file(writer), hunks));
             }
@@ -68,13 +73,13 @@ impl Snapshot {
                         }
                     }
                     for (text, sign) in found {
-                        let best = moved.entry(writer).or_default().entry(text).or_insert(sign);
+                        let best = draft.moved.entry(writer).or_default().entry(text).or_insert(sign);
                         *best = sign.max(*best);
                     }
                 }
             }
         }
-        Ok(moved)
+        Ok(())
     }
 
     /// The hunks of each edit. A delete has one, which removes all of its file's lines.

@@ -1,7 +1,5 @@
 //! What to put first when a conflict is shown, the same in every interface.
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
 use ogv_core::split_lines;
 
@@ -29,14 +27,6 @@ impl Conflict {
             side.rewritten_by.is_empty() && !rivals.iter().any(|it| meet(it, side))
         });
         sides
-    }
-
-    /// Each stretch that others have written in since the contest. Keeping a held contender replaces those.
-    pub fn rewrites(&self) -> Vec<&Side> {
-        let (sides, mut places) = (self.contenders.iter().flat_map(|each| &each.sides), BTreeSet::new());
-        sides
-            .filter(|side| !side.rewritten_by.is_empty() && places.insert((&side.path, side.start, side.end)))
-            .collect()
     }
 
     /// A start for a merge by hand: the file, with what the held contenders do where nobody opposes them.

@@ -158,8 +158,8 @@ pub struct Side {
     pub base: Option<Bytes>,
     /// The stretch with this contender's change. For an applied one that has been taken back here, it is `base`.
     pub text: Option<Bytes>,
-    /// The stretch as it stands in the tree, which keeping a held contender replaces. In a very crowded conflict, only
-    /// the first sides in a stretch have it.
+    /// The stretch as it stands in the tree, which keeping a held contender replaces, but for what others have only
+    /// added. In a very crowded conflict, only the first sides in a stretch have it.
     pub now: Option<Bytes>,
     /// Who has written in the stretch since the contest, apart from the contenders, or removed an applied one's lines.
     /// In a very crowded conflict, only the first sides in a stretch name them all.

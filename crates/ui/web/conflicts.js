@@ -19,11 +19,12 @@ function outline(page, path, current) {
   return [page.files.map(file), page.next && more("Show more", next)];
 }
 
-const rewrite = ({ by, deleted, diff: lines }) =>
+const rewrite = ({ by, deleted, stays, diff: lines }) =>
   h(".card.rewrite",
     h(".head", by.map(({ who, op }) => [author(who), opLink(op)]), h(".grow"), h("span.tag.good", "in the tree")),
     h("p.pad.dim", `${deleted ? "The contested lines were deleted" : "This stretch was changed"} after the conflict opened. ` +
-      "Keeping a held edit puts its lines in place of those that it contests. Lines that were added beside those stay."), diff(lines));
+      (stays ? "These authors' lines stay if a held edit is kept."
+        : "Keeping a held edit puts its lines in place of those that it contests. Lines that were only added there stay.")), diff(lines));
 
 function contenders(seen, decide, signal) {
   const standing = ({ in_tree, rewritten }) => (!in_tree ? h("span.tag.warn", "held") : rewritten ? h("span.tag", "since rewritten") : h("span.tag.good", "in the tree"));

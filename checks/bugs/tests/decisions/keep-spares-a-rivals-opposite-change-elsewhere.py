@@ -1,5 +1,6 @@
 """A turns one flag off, and changes another that was off, far away. B's stale edit of the first is kept.
-Wrong: A's second change is taken back, or the first flag is there twice. Right: only the first flag is B's."""
+Wrong: A's second change is taken back, or the first flag is there twice. Right: only the first flag is B's.
+Or the keep is refused, and the merged file is taken: A's edit reads just like a move of `off`, which that keep would lose."""
 
 from story import *
 
@@ -13,7 +14,8 @@ SHAPES = [
 for number, (shape, second) in enumerate((shape, it) for shape in SHAPES for it in ("on", "yes")):
     [f] = files(**{f"f{number}": shape.format("on", "off")})
     A.put(f, shape.format("off", second))
-    C.decide("--keep", B.put(f, shape.format("auto", "off")))
+    if not C.decides("--keep", B.put(f, shape.format("auto", "off"))):
+        C.merge(shape.format("auto", second))
     if text(f.path) != shape.format("auto", second):
         wrong.append(f.path)
 

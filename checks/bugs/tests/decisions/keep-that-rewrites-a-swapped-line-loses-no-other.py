@@ -2,8 +2,6 @@
 Wrong: the file has one `unlock()` fewer, though neither side removed one. Right: it has both, or the keep is refused.
 CONTROL=1: the file has each once."""
 
-# Known issue: If a rival swapped two repeated lines and the kept side rewrites one, the keep loses the other. Its result counts that as removed, and history still has it. [wrong answer]
-
 from story import *
 
 A, B, C = start("ABC")

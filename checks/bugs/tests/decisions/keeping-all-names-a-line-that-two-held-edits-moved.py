@@ -1,5 +1,5 @@
 """A removes a line. B and C have each moved it, so both are held. All is kept.
-Wrong: the line is there twice, and the result is silent. Right: it names the line. CONTROL=1: A has moved it too."""
+Wrong: the line is there twice. Right: the decision is refused, and names the line. CONTROL=1: A has moved it too."""
 
 from story import *
 
@@ -8,5 +8,5 @@ A, B, C = start("ABC")
 A.put(f, "1 2 3 4 5 6 moved 7 8" if CONTROL else "1 2 3 4 5 6 7 8")
 B.put(f, "moved 1 2 3 4 5 6 7 8")
 C.put(f, "1 2 3 4 5 6 7 8 moved")
-left = A.run("decide", only_conflict().id, "--all", "--at", admin().latest()).get("left")
-verdict(text("f").count("moved") == 1 or "twice" in str(left), left)
+said = A.run("decide", only_conflict().id, "--all", "--at", admin().latest())
+verdict(text("f").count("moved") < 2 and "moved" in said.get("error", "").split(" of ")[0], said)

@@ -1,6 +1,6 @@
 # Input: many files, each with a random story of commits, reverts, people's edits and decisions. No two lines have one text.
-# Right: no line of people's goes unless a decision keeps Git's side. None is there twice, unless people moved it and the decision
-# says so, which ends that story. Once all is decided, the file has Git's lines and lacks those that Git removed, but for what
+# Right: no line of people's goes unless a decision keeps Git's side. None is there twice. A decision may be refused for a line
+# that people moved, which ends that story. Once all is decided, the file has Git's lines and lacks those that Git removed, but for what
 # people removed, moved or decided against.
 # SEED and FILES choose other stories.
 import itertools
@@ -76,10 +76,10 @@ class Story:
         offered = {line for side in sides for line in f"{side.base or ''} {side.text or ''}".split()}
         before = self.lines()
         if how == "keep":
-            self.read_result(repo.decide(conflict, keep=held(conflict)[-1].op), before)
+            repo.decide(conflict, keep=held(conflict)[-1].op)
             self.written &= set(self.lines())
         elif how == "all":
-            self.read_result(repo.decide(conflict, keep_all=True), before)
+            repo.decide(conflict, keep_all=True)
         elif how == "drop":
             repo.decide(conflict, drop=True)
             self.rejected |= offered
@@ -93,17 +93,7 @@ class Story:
             self.rejected |= offered
             self.written.add(new)
         self.log.append(f"{how}: {' '.join(self.lines())}")
-        return not self.has_ended
-
-    def read_result(self, landed, before):
-        got = self.lines()
-        twice = {line for line in got if got.count(line) > 1}
-        runs = (
-            itertools.takewhile(twice.__contains__, before[it.line :])
-            for it in landed.left
-            if "twice" in it.reason
-        )
-        self.has_ended = bool(twice) and twice <= self.moved & set(itertools.chain(*runs))
+        return True
 
     def step(self):
         kind = self.random.random()
@@ -131,7 +121,7 @@ class Story:
         self.require_none("people's lines are lost", self.written - self.removed - set(got))
 
     def require_none(self, fault, lines):
-        if lines and not self.fault and not self.has_ended:
+        if lines and not self.fault:
             self.fault = f"{fault}: {sorted(lines)} in {' '.join(self.lines())}"
 
 
@@ -140,7 +130,8 @@ def each(deed):
         try:
             story.fault or story.has_ended or deed(story)
         except ogv.Error as error:
-            story.fault = f"refused: {error}"
+            story.has_ended = any(f'the line "{line}"' in str(error) for line in story.moved)
+            story.fault = None if story.has_ended else f"refused: {error}"
 
 
 def bring():

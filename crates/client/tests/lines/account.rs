@@ -612,7 +612,7 @@ impl Play {
         if !is_fresh {
             return Ok(());
         }
-        self.model.check_moved(&before, &after, &landed.left)?;
+        self.model.check_moved(&before, &after, &[])?;
         if !matches!(how, How::Hand { .. }) {
             self.model.check_order(&before, &after, &shown(conflict))?;
         }
@@ -692,7 +692,11 @@ impl Play {
         let proposes = |what| conflict.contenders.iter().any(|each| each.proposes == what);
         let is_of_lines =
             conflict.kind.name() == "content" && !proposes(Proposes::Name) && !proposes(Proposes::Delete);
+        let is_quoted = |word: &String| error.message.contains(&format!("the line {word:?}"));
         match how {
+            _ if self.model.records.iter().flat_map(|it| &it.moved).any(is_quoted) => {
+                error.code == Code::Ambiguous
+            }
             How::Keep(_) | How::Drop => false,
             How::Merge => error.code == Code::Ambiguous,
             _ => {

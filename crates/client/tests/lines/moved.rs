@@ -1,10 +1,11 @@
-//! A decision loses no line that was only moved, and names any that it leaves twice.
+//! A decision loses no line that was only moved, and leaves none twice.
 //!
 //! `OGV_CASES` and `OGV_SEED` make a longer run of the random stories.
 
 use std::collections::BTreeSet;
 
-use ogv_client::{Choice, Landed, Undo};
+use ogv_client::{Choice, Remedy, Undo};
+use ogv_core::Code;
 use proptest::prelude::*;
 use proptest::test_runner::{RngAlgorithm, TestRng};
 
@@ -42,7 +43,63 @@ fn such_a_line_also_stays_when_a_keep_is_undone_and_made_again() {
 }
 
 #[test]
-fn random_moves_lose_no_line_and_double_none_in_silence() {
+fn a_repeated_line_is_counted_in_the_file_that_its_author_read() {
+    for is_moved in [false, true] {
+        run(async |world| {
+            let [f] = world.start_with([("f", "1 lock 2 3 4 5")]).await;
+            world.land('E', [put(&f, "1 lock 2 3 4 5 lock")]).await;
+            let f = world.read("f").await;
+            world.land('A', [put(&f, if is_moved { "1 2 lock 3 4 5 lock" } else { "1 2 3 4 5 lock" })]).await;
+            world.land('B', [put(&f, "1 lock b 2 3 4 5 lock")]).await;
+            if is_moved {
+                world.land('C', [put(&world.read("f").await, "lock 1 2 3 4 5 lock")]).await;
+            }
+            let kept = world.by('D').choose(&world.only_conflict().await.seen, keep("B"), "").await;
+            assert_eq!(kept.err().map(|it| it.code), is_moved.then_some(Code::Ambiguous));
+            assert_eq!(world.text("f").await.matches("lock").count(), 2);
+        })
+    }
+}
+
+#[test]
+fn a_bot_leaves_open_what_would_double_a_line_and_decides_the_rest() {
+    run(async |world| {
+        let [f] = world.start_with([("f", BASE)]).await;
+        world.land('A', [put(&f, "c a b d e f g h i j k l x")]).await;
+        world.land('B', [put(&f, "a b d e c f g h i j k l")]).await;
+        let f = world.read("f").await;
+        world.land('C', [put(&f, "c a b d e f g h i y j k l x")]).await;
+        world.land('E', [put(&f, "c a b d e f g h i z j k l x")]).await;
+        world.resolve('D', Remedy::All).await;
+        assert_eq!(world.text("f").await, lines("c a b d e f g h i y z j k l x"));
+        assert_eq!(world.open().await.len(), 1);
+    })
+}
+
+#[test]
+fn a_new_line_among_the_rivals_stays_although_it_or_its_neighbours_are_rewritten() {
+    for (later, kept) in [
+        (&["1 a2 c a3 4"][..], "1 b2 b3 c 4"),
+        (&["1 a2 c a3 4", "1 a2 d a3 4"], "1 b2 b3 d 4"),
+        (&["1 a2 c a3 4", "1 a2 c d3 4"], "1 b2 b3 c 4"),
+        (&["1 d2 a3 4", "1 d2 c a3 4"], "1 b2 b3 c 4"),
+        (&["1 a2 b3 a3 4"], "1 b2 b3 4"),
+    ] {
+        run(async |world| {
+            let [f] = world.start_with([("f", "1 2 3 4")]).await;
+            world.land('A', [put(&f, "1 a2 a3 4")]).await;
+            world.land('B', [put(&f, "1 b2 b3 4")]).await;
+            for text in later {
+                world.land('C', [put(&world.read("f").await, text)]).await;
+            }
+            world.decide('D', keep("B")).await;
+            assert_eq!(world.text("f").await, lines(kept));
+        })
+    }
+}
+
+#[test]
+fn random_moves_lose_no_line_and_double_none() {
     let number = |name, usual| std::env::var(name).map_or(usual, |text| text.parse::<u64>().unwrap());
     let seed = ogv_core::Hash::of(&number("OGV_SEED", 0).to_le_bytes()).0;
     let (mut random, mut outcomes) = (TestRng::from_seed(RngAlgorithm::ChaCha, &seed), Vec::new());
@@ -50,13 +107,22 @@ fn random_moves_lose_no_line_and_double_none_in_silence() {
         run(async |world| outcomes.extend(play(&world, &mut random).await));
     }
     let faults = Vec::from_iter(outcomes.iter().filter_map(|outcome| outcome.clone().err()));
+    let refused = outcomes.iter().filter(|it| **it == Ok(Fate::Refused)).count();
     assert!(outcomes.len() > 100, "only {} stories had a conflict", outcomes.len());
     assert!(faults.is_empty(), "{} of {} went wrong:\n{}", faults.len(), outcomes.len(), faults.join("\n"));
-    println!("{} decisions", outcomes.len());
+    // Half of all steps here are moves, in a file of twelve lines.
+    assert!(refused * 5 < outcomes.len(), "{refused} of {} were refused", outcomes.len());
+    println!("{} decisions, {refused} refused", outcomes.len());
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Fate {
+    Decided,
+    Refused,
 }
 
 /// B's edit loses to A's, and C may go on from A's. The conflict is decided, and then that or B's edit is undone.
-async fn play(world: &World, random: &mut TestRng) -> Option<Result<(), String>> {
+async fn play(world: &World, random: &mut TestRng) -> Option<Result<Fate, String>> {
     let (a, b) = (changed(BASE, 'A', random), changed(BASE, 'B', random));
     let c = if random.random_ratio(1, 3) { changed(&a, 'C', random) } else { a.clone() };
     if a == BASE || b == BASE {
@@ -69,11 +135,22 @@ async fn play(world: &World, random: &mut TestRng) -> Option<Result<(), String>>
         world.land('C', [put(&world.read("f").await, &c)]).await;
     }
     let keeps_all = random.random_ratio(1, 4);
-    let decided = world.decide('D', if keeps_all { Choice::All } else { keep("B") }).await;
-    let text = world.text("f").await;
+    let (conflict, choice) = (world.only_conflict().await, if keeps_all { Choice::All } else { keep("B") });
+    let (decided, text) = (world.by('D').choose(&conflict.seen, choice, "").await, world.text("f").await);
+    let decided = match decided {
+        Ok(decided) => decided,
+        Err(error) => {
+            let is_safe = error.code == Code::Ambiguous && text == lines(&c) && world.open().await.len() == 1;
+            return Some(if is_safe {
+                Ok(Fate::Refused)
+            } else {
+                Err(format!("{error}: A {a} | B {b} | C {c}"))
+            });
+        }
+    };
     let new = &words(&b) - &words(BASE);
-    let mut outcome = has_all(&text, &(&(&words(&a) & &words(&b)) & &words(&c)) | &new)
-        .and(names_doubles(&text, &c, &decided));
+    let mut outcome =
+        has_all(&text, &(&(&words(&a) & &words(&b)) & &words(&c)) | &new).and(has_none_twice(&text));
     if random.random() {
         world.undo(decided.op).await;
         outcome =
@@ -83,7 +160,9 @@ async fn play(world: &World, random: &mut TestRng) -> Option<Result<(), String>>
         outcome = outcome.and(undone.map_err(|why| format!("once B is undone, {why}")));
     }
     let (how, text) = (if keeps_all { "all" } else { "keep" }, text.replace('\n', " "));
-    Some(outcome.map_err(|why| format!("{why}: A {a} | B {b} | C {c} | {how} {text}")))
+    Some(
+        outcome.map(|()| Fate::Decided).map_err(|why| format!("{why}: A {a} | B {b} | C {c} | {how} {text}")),
+    )
 }
 
 fn changed(text: &str, who: char, random: &mut TestRng) -> String {
@@ -113,12 +192,7 @@ fn has_all(text: &str, wanted: BTreeSet<&str>) -> Result<(), String> {
     wanted.difference(&words(text)).next().map_or(Ok(()), |line| Err(format!("{line} is lost")))
 }
 
-/// Each line that is there twice must be in a run of such lines of the file `before`, which the result points to.
-fn names_doubles(text: &str, before: &str, decided: &Landed) -> Result<(), String> {
-    let is_doubled = |line: &&str| text.lines().filter(|it| it == line).count() > 1;
-    let starts = decided.left.iter().filter(|it| it.reason.contains("twice")).filter_map(|it| it.line);
-    let named =
-        BTreeSet::from_iter(starts.flat_map(|at| before.split(' ').skip(at as usize).take_while(is_doubled)));
-    let silent = text.lines().filter(is_doubled).find(|line| !named.contains(line));
-    silent.map_or(Ok(()), |line| Err(format!("{line} is there twice")))
+fn has_none_twice(text: &str) -> Result<(), String> {
+    let twice = text.lines().find(|line| text.lines().filter(|it| it == line).count() > 1);
+    twice.map_or(Ok(()), |line| Err(format!("{line} is there twice")))
 }

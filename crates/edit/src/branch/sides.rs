@@ -1,7 +1,7 @@
 //! Three-way merges on a branch: a change from one version of a file to another is made again in the file as it is now.
 //! That decides stuck edits, picks a change from elsewhere and takes one back. Each line keeps its writer.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use ogv_core::{Edit, EditId, Entry, Error, FileView, Hash, Mode, OpId, Result, error, split_lines};
@@ -11,10 +11,11 @@ use super::lay::have_same_lines;
 use super::moved::{miscounted, taken_back};
 use super::net::differences;
 use super::{Base, Branch, Needs, WorkEdit};
-use crate::line::{Line, LineId, ending, finished, ids, is_opaque, is_same_text, line_ids, lines_of};
+use crate::line::{Line, LineId, ending, finished, ids, is_opaque, is_same_text, join, line_ids, lines_of};
 use crate::merge::{Equal, merge_changes, merge_identified};
+use crate::newcomers::{inserted, with_newcomers};
 use crate::swaps::{takes_in_an_edit, with_moves_joined};
-use crate::{Change, Draft, Grain, Left, diff, is_binary, is_blob};
+use crate::{Change, Draft, Grain, diff, is_binary, is_blob, miscounts};
 
 /// A change to one file, as two whole versions of it. `None` is a file that was never created.
 #[derive(Clone, Debug, Default)]
@@ -33,14 +34,30 @@ pub enum OnClash {
     OursNarrowly,
     /// The same, and lines that were only added among those stay too.
     OursAround,
-    /// As `Ours` against the one change between these two versions of the file, and narrowly against all others.
-    OursAgainst(Box<[FileView; 2]>),
+    /// As `Ours` against one change, and narrowly against all others.
+    OursAgainst(Box<Rival>),
     /// The lines of both are kept, and the change's come second.
     Both,
     /// These bytes are the whole merged file. The change's name wins.
     Given(Bytes),
     /// These bytes take the file's place, and win there. The rest of the change is made in them.
     Amended(Bytes),
+}
+
+/// The first change that met a stuck edit.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Rival {
+    pub before: FileView,
+    pub after: FileView,
+    /// The lines that each later change has [only added](Rival::added_by).
+    pub newcomers: Vec<(EditId, u32)>,
+}
+
+impl Rival {
+    /// The lines that a change between two versions of a file has put in place of none.
+    pub fn added_by(before: &FileView, after: &FileView) -> Vec<(EditId, u32)> {
+        inserted(&lines(Some(before)), &lines(Some(after)))
+    }
 }
 
 impl Branch {
@@ -323,7 +340,13 @@ impl Draft {
             OnClash::Ours => in_place_of_rival(all.map(lines))?,
             OnClash::OursNarrowly => kept(all.map(lines), on_clash)?,
             OnClash::OursAgainst(rival) => {
-                let [before, after] = rival.each_ref().map(|it| lines(Some(it)));
+                let [before, after] = [&rival.before, &rival.after].map(|it| lines(Some(it)));
+                let mut newcomers = FxHashSet::from_iter(inserted(&after, &lines(now)));
+                newcomers.extend(&rival.newcomers);
+                ids(&before)
+                    .chain(ids(&after))
+                    .chain(ids(&lines(base)))
+                    .for_each(|id| _ = newcomers.remove(&id));
                 let rebased = kept([lines(base), lines(ours), before.clone()], &OnClash::OursNarrowly)?;
                 let rivals = [before, rebased, after.clone()];
                 let decided = in_place_of_rival(rivals.clone())?;
@@ -333,26 +356,24 @@ impl Draft {
                 // The rival may have done the same, and a later change have replaced that.
                 let [had, wants, has] =
                     [&lines(base), &lines(ours), &merged].map(|it| FxHashSet::from_iter(ids(it)));
-                match had.symmetric_difference(&wants).all(|id| wants.contains(id) == has.contains(id)) {
-                    true => merged,
-                    false => in_place_of_rival(all.map(lines))?,
-                }
+                let merged =
+                    match had.symmetric_difference(&wants).all(|id| wants.contains(id) == has.contains(id)) {
+                        true => merged,
+                        false => in_place_of_rival(all.map(lines))?,
+                    };
+                let mut merged = with_newcomers(&lines(now), merged, &newcomers);
+                finish_all_but_the_last(&mut merged);
+                merged
             }
             _ => Some(all)
                 .filter(|_| has_lines)
                 .and_then(|all| merged(all.map(lines), on_clash))
                 .ok_or_else(|| clash("the two sides change the same lines"))?,
         };
-        if wins {
-            let [base, ours, theirs] = all.map(lines);
-            for (text, counts) in BTreeMap::from_iter(miscounted([&base, &ours, &theirs, &merged])) {
-                let fate = match counts {
-                    [1, 0] => "goes with the side that had moved it",
-                    [1, 2] => "is there twice, as another has moved it",
-                    _ => continue,
-                };
-                let reason = format!("the line {:?} {fate}", String::from_utf8_lossy(text));
-                self.account.left.push((Left { path: last.path.clone(), line: None, reason }, None));
+        if has_lines && (wins || *on_clash == OnClash::Both) {
+            let [read, wanted, now] = all.map(|view| view.map_or(&[][..], |it| &it.lines.text));
+            if let Some(fault) = miscounts([read, wanted, now, &join(&merged)]).first() {
+                return Err(fault.refusal(&last.path));
             }
         }
         let is_path = matches!(&merged[..], [only] if only.is_unfinished() && only.blob.is_none());

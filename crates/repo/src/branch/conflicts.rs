@@ -13,6 +13,7 @@ use ogv_edit::branch::{LaidFile, Sides, conflict_id};
 use ogv_edit::is_binary;
 use ogv_edit::predict::items;
 
+use super::rivals::{Stretch, by_author};
 use super::stuck::last_path;
 use super::{BranchAt, Stuck};
 use crate::report::{CONTEXT, Conflict, Contender, Credit, Proposes, Side, Suggested};
@@ -38,6 +39,8 @@ struct Party<'a> {
     change: Option<Sides>,
     /// The file that its sides are placed in.
     now: Option<&'a FileView>,
+    /// Where it has sides.
+    stretches: Vec<Stretch>,
 }
 
 impl Snapshot {
@@ -118,7 +121,7 @@ impl Snapshot {
         let ops = parties.iter().filter(|_| has_sides).map(|it| it.source.edit.op).collect();
         let grants = Vec::from_iter(parties.iter().map(|it| it.source.author));
         let (authors, operations) = futures::try_join!(self.authors(grants), self.by_id(ops))?;
-        let contender = |Party { source, in_tree, is_built_on, change, now }: &Party| {
+        let contender = |Party { source, in_tree, is_built_on, change, now, stretches }: &Party| {
             let (op, (proposes, does)) =
                 (operations.get(&source.edit.op).map(|it| &it.op), proposal(change.as_ref()));
             Contender {
@@ -136,20 +139,12 @@ impl Snapshot {
                 does,
                 sides: change
                     .iter()
-                    .flat_map(|change| sides_of(change, *now, &path))
+                    .flat_map(|change| sides_of(change, *now, stretches, &path))
                     .map(|side| Side { is_built_on: *is_built_on, ..side })
                     .collect(),
             }
         };
         let mut contenders = Vec::from_iter(parties.iter().map(contender));
-        // Of all that the file has had since, only what meets a stuck edit is shown.
-        let held = contenders.iter().filter(|it| !it.in_tree).flat_map(|it| &it.sides);
-        let held = Vec::from_iter(held.map(|side| side.start..=side.end));
-        for rival in contenders.iter_mut().filter(|it| it.in_tree && !held.is_empty()) {
-            rival
-                .sides
-                .retain(|side| held.iter().any(|at| *at.start() <= side.end && side.start <= *at.end()));
-        }
         let only_adds =
             |it: &Contender| it.does.is_none() && it.sides.iter().all(|side| side.base == Some(Bytes::new()));
         let tops = || contenders.iter().zip(&parties).filter(|(_, it)| !it.is_built_on).map(|(it, _)| it);
@@ -205,28 +200,54 @@ impl Contest {
                     source,
                     in_tree: view.file != self.id,
                     is_built_on: false,
+                    stretches: stretches_of(Some(&change), Some(view)),
                     change: Some(change),
                     now: Some(view),
                 }
             };
             return self.occupants.iter().chain(now).map(party).collect();
         }
-        let rival = self.rival().map(|(source, sides)| {
-            let change = Some(Sides { base: sides.base.clone(), ours: now.cloned() });
-            Party { source: source.clone(), in_tree: true, is_built_on: false, change, now }
-        });
         let held = |(it, is_built_on): (&Stuck, bool)| {
             Some(Party {
                 source: self.at.edit(it.last())?.source(),
                 in_tree: false,
                 is_built_on,
                 change: it.sides.clone(),
+                stretches: stretches_of(it.sides.as_ref(), now),
                 now,
             })
         };
         let all = self.beneath.iter().map(|it| (it, true)).chain(self.stuck.iter().map(|it| (it, false)));
-        rival.into_iter().chain(all.filter_map(held)).collect()
+        let held = Vec::from_iter(all.filter_map(held));
+        self.rivals(&held).into_iter().chain(held).collect()
     }
+
+    /// One for each author of what the `held` ones meet. Of all that the file has had since, only that is shown.
+    fn rivals(&self, held: &[Party]) -> Vec<Party<'_>> {
+        let Some(((first, sides), now)) = self.rival().zip(self.file.view.as_ref()) else {
+            return Vec::new();
+        };
+        let change = Sides { base: sides.base.clone(), ours: Some(now.clone()) };
+        let held = Vec::from_iter(held.iter().flat_map(|it| &it.stretches).map(|[.., at]| at));
+        let mut met = stretches_of(Some(&change), Some(now));
+        met.retain(|[.., at]| {
+            held.is_empty() || held.iter().any(|it| it.start <= at.end && at.start <= it.end)
+        });
+        let party = |(source, stretches): (&Source, _)| {
+            let mut change = change.clone();
+            // A change of its name is the first one's.
+            if let Some(base) = change.base.as_mut().filter(|_| source.edit != first.edit) {
+                base.entry.clone_from(&now.entry);
+            }
+            let (source, change) = (source.clone(), Some(change));
+            Party { source, in_tree: true, is_built_on: false, change, now: Some(now), stretches }
+        };
+        by_author(&change, now, first, met).into_iter().map(party).collect()
+    }
+}
+
+fn stretches_of(change: Option<&Sides>, now: Option<&FileView>) -> Vec<Stretch> {
+    change.filter(|it| it.changes_lines()).map(|it| it.stretches(now)).unwrap_or_default()
 }
 
 /// The latest of the edits that a change has met in the file as it is now. One whose lines stand there comes before a
@@ -280,7 +301,7 @@ pub(super) fn opaque(view: Option<&FileView>) -> Option<(u64, Hash)> {
         .or_else(|| is_binary(text).then(|| (text.len() as u64, Hash::of(text))))
 }
 
-fn sides_of(change: &Sides, now: Option<&FileView>, path: &RepoPath) -> Vec<Side> {
+fn sides_of(change: &Sides, now: Option<&FileView>, stretches: &[Stretch], path: &RepoPath) -> Vec<Side> {
     let views = [change.base.as_ref(), change.ours.as_ref(), now];
     let lines = views.map(|view| Vec::from_iter(view.iter().flat_map(|it| split_lines(&it.lines.text))));
     let opaque = views.map(opaque);
@@ -288,7 +309,7 @@ fn sides_of(change: &Sides, now: Option<&FileView>, path: &RepoPath) -> Vec<Side
         let all = &lines[version];
         opaque[version].is_none().then(|| Bytes::from(all[at.start..at.end.min(all.len())].concat()))
     };
-    let side = |[base, ours, at]: [Range<usize>; 3]| Side {
+    let side = |[base, ours, at]: Stretch| Side {
         path: path.clone(),
         start: at.start as u32,
         end: at.end as u32,
@@ -301,7 +322,7 @@ fn sides_of(change: &Sides, now: Option<&FileView>, path: &RepoPath) -> Vec<Side
         opaque: [opaque[0], opaque[1]],
         is_built_on: false,
     };
-    change.stretches(now).into_iter().filter(|_| change.changes_lines()).map(side).collect()
+    stretches.iter().cloned().map(side).collect()
 }
 
 /// Whether an edit only gives up others.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use ogv_core::api::Target;
 use ogv_core::{Code, Edit, EditId, Entry, Error, FileId, FileView, Note, RepoPath, Result, Token, fail};
-use ogv_edit::branch::{Base, OnClash, Sides, WorkEdit, renews};
+use ogv_edit::branch::{Base, OnClash, Rival, Sides, WorkEdit, renews};
 use ogv_edit::predict::items;
 use ogv_edit::{Draft, Grain, Loss, Versions};
 
@@ -155,8 +155,8 @@ fn new_path(draft: &Draft, view: &FileView) -> Option<RepoPath> {
 }
 
 impl Contest {
-    /// The file before the first change that met a stuck edit, and after that.
-    async fn around_rival(&self, kept: EditId) -> Result<Option<[FileView; 2]>> {
+    /// The first change that met a stuck edit.
+    async fn around_rival(&self, kept: EditId) -> Result<Option<Rival>> {
         let sides = self
             .stuck
             .iter()
@@ -170,7 +170,7 @@ impl Contest {
         // These may have fitted then.
         let mut skipped = self.at.branch().given_up(self.id);
         skipped.extend(&self.file.stuck);
-        let (mut at, mut after) = (self.at.clone(), now.clone());
+        let (mut at, mut after, mut newcomers) = (self.at.clone(), now.clone(), Vec::new());
         for _ in 0..LATER_CHANGES {
             let Some(packs) = at.before_last_change(self.id).await? else { break };
             at = at.main().at(Token { packs, ..at.token().clone() }).branch_named(at.name()).await?;
@@ -183,8 +183,9 @@ impl Contest {
             if at.branch().tag() != self.at.branch().tag() {
                 break;
             } else if sides.contested(&before).is_empty() {
-                return Ok(Some([before, after]));
+                return Ok(Some(Rival { before, after, newcomers }));
             }
+            newcomers.extend(Rival::added_by(&before, &after));
             after = before;
         }
         Ok(None)

@@ -25,6 +25,7 @@ mod queue;
 mod reach;
 mod renewed;
 mod report;
+mod rivals;
 mod search;
 mod stuck;
 mod too_late;

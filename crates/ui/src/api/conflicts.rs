@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use axum::Json;
+use ogv_client::Rewrite;
 use ogv_client::report::{Conflict, Contender, Proposes, Side};
 use ogv_client::{Choice, Listing, Seen};
 use ogv_core::{Hash, codec, split_lines};
@@ -136,7 +137,7 @@ fn sides(conflict: &Conflict, contender: &Contender) -> Diff {
 
 /// What others have written in the contested lines since.
 fn rewrites(conflict: &Conflict) -> Vec<Value> {
-    let describe = |side: &Side| {
+    let describe = |Rewrite { side, replaced, .. }| {
         let (mut diff, is_deleted) = (Diff::default(), side.start == side.end);
         if conflict.files > 1 {
             diff.push('#', None, side.path.as_bytes());
@@ -148,7 +149,7 @@ fn rewrites(conflict: &Conflict) -> Vec<Value> {
         );
         let by =
             side.rewritten_by.iter().take(CONTENDERS).map(|by| json!({"op": by.op, "who": Who::from(by)}));
-        json!({"by": Vec::from_iter(by), "deleted": is_deleted, "diff": diff})
+        json!({"by": Vec::from_iter(by), "deleted": is_deleted, "stays": replaced.is_empty(), "diff": diff})
     };
     conflict.rewrites().into_iter().take(CONTENDERS).map(describe).collect()
 }

@@ -7,6 +7,7 @@ use std::io::Write;
 use anstyle::Style;
 use anyhow::Result;
 use bytes::Bytes;
+use ogv_client::Rewrite;
 use ogv_client::report::{Conflict, Contender, Side};
 use ogv_core::{ConflictKind, Hash, OpId, split_lines};
 
@@ -90,16 +91,22 @@ impl Page<'_> {
         self.more(sides.len() - shown, "more place")
     }
 
-    /// What others have written in the contested lines since, which keeping a held edit would replace.
+    /// What others have written in the contested lines since, and whether keeping a held edit would replace it.
     fn rewrites(&mut self) -> Result<()> {
-        for side in self.conflict.rewrites() {
-            let by =
-                Vec::from_iter(side.rewritten_by.iter().map(|it| format!("{} {}", it.op.short(), Who(it))));
-            let (place, by) = (self.out.palette.paint(style::GOOD, "in tree"), by.join(", "));
-            writeln!(
-                self.out,
-                "\n  {place} {by}\n          rewrote this since; keeping a held edit would replace it, but for lines added beside"
-            )?;
+        for Rewrite { side, replaced, spared } in self.conflict.rewrites() {
+            writeln!(self.out)?;
+            let fates = [
+                (
+                    replaced,
+                    "rewrote this since; keeping a held edit would replace it, but for lines only added or moved here",
+                ),
+                (spared, "wrote here since; those lines stay if a held edit is kept"),
+            ];
+            for (writers, fate) in fates.iter().filter(|(writers, _)| !writers.is_empty()) {
+                let by = Vec::from_iter(writers.iter().map(|it| format!("{} {}", it.op.short(), Who(it))));
+                let (place, by) = (self.out.palette.paint(style::GOOD, "in tree"), by.join(", "));
+                writeln!(self.out, "  {place} {by}\n          {fate}")?;
+            }
             self.place(side)?;
             self.block('+', style::GOOD, &side.now, None)?;
             if side.start == side.end {

@@ -1,0 +1,102 @@
+//! The lines that third authors have added among a rival's. They are no part of the contest, so a keep spares them.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use ogv_core::{Contender, EditId, Result};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::contest::sides;
+use crate::count::counted;
+use crate::line::{Line, LineId, id_set, ids, is_worded, line_ids};
+use crate::line_set::LineSet;
+use crate::rewrite::Rewrite;
+use crate::{Change, Draft, diff};
+
+/// For some edits, the texts of the lines that each has put between others, in place of none.
+pub type Insertions = BTreeMap<EditId, FxHashSet<Bytes>>;
+
+/// The lines that a later version has between two neighbours of an earlier one.
+pub(crate) fn inserted(earlier: &[Line], later: &[Line]) -> Vec<LineId> {
+    let added = diff(earlier.iter().map(Line::id), later.iter().map(Line::id)).into_iter();
+    added.filter(|it| it.before.is_empty()).flat_map(|it| ids(&later[it.after])).collect()
+}
+
+/// How many more lines of each text a keep leaves.
+struct Balance<'l>(FxHashMap<&'l [u8], isize>);
+
+impl<'l> Balance<'l> {
+    fn of<'a: 'l>(lines: impl Iterator<Item = (&'l Line<'a>, isize)>) -> Self {
+        let mut balance = FxHashMap::default();
+        lines.for_each(|(line, more)| *balance.entry(counted(&line.text)).or_default() += more);
+        Self(balance)
+    }
+
+    /// The places of those that stay among some lines that would go. `new_in` gives the newcomers in a run by one
+    /// writer. One whose text the keep puts in anyway does not stay, nor do only the `}`s of such.
+    fn spared(&self, going: &[Line], new_in: impl Fn(&[Line]) -> FxHashSet<LineId>) -> Vec<usize> {
+        let (writer, mut spared, mut first) = (|line: &Line| line.id().map(|id| id.0), Vec::new(), 0);
+        for run in going.chunk_by(|a, b| writer(a) == writer(b)) {
+            let new = new_in(run);
+            let new = (first..).zip(run).filter(|(_, line)| line.id().is_some_and(|id| new.contains(&id)));
+            let (coming, staying): (Vec<_>, Vec<_>) =
+                new.partition(|(_, line)| is_worded(&line.text) && self.0[counted(&line.text)] >= 0);
+            if coming.is_empty() || staying.iter().any(|(_, line)| is_worded(&line.text)) {
+                spared.extend(staying.into_iter().map(|(place, _)| place));
+            }
+            first += run.len();
+        }
+        spared
+    }
+}
+
+/// A whole `merged` file, with the `newcomers` of the file `now` that it lacks. Each is below what has taken its place.
+pub(crate) fn with_newcomers<'a>(
+    now: &[Line<'a>],
+    mut merged: Vec<Line<'a>>,
+    newcomers: &FxHashSet<LineId>,
+) -> Vec<Line<'a>> {
+    let lost = newcomers - &id_set(&merged);
+    if lost.is_empty() {
+        return merged;
+    }
+    let balance = Balance::of(now.iter().map(|it| (it, -1)).chain(merged.iter().map(|it| (it, 1))));
+    let spared = |Change { before, after }| {
+        let going = &now[before];
+        let places = balance.spared(going, |run| &id_set(run) & &lost);
+        (after.end, Vec::from_iter(places.into_iter().map(|at| going[at].clone())))
+    };
+    let spared = Vec::from_iter(diff(now.iter(), merged.iter()).into_iter().map(spared));
+    spared.into_iter().rev().for_each(|(at, lines)| drop(merged.splice(at..at, lines)));
+    merged
+}
+
+impl Draft {
+    /// Has a `rewrite` leave newcomers where they stand. `between` has those whose neighbours show that they replace no
+    /// line. Where a neighbour has been rewritten too, only their writer's edit does.
+    pub(crate) fn spare_newcomers(
+        &self,
+        rewrite: &mut Rewrite,
+        between: &FxHashSet<LineId>,
+        contenders: &[&Contender],
+    ) -> Result<()> {
+        if between.is_empty() && self.inserted.is_empty() {
+            return Ok(());
+        }
+        let (view, all) = (rewrite.view, contenders.iter().flat_map(|it| sides(it)));
+        let shown =
+            LineSet::from_iter(all.flat_map(|it| line_ids(view, &it.base).chain(line_ids(view, &it.lines))));
+        let new_in = |run: &[Line]| {
+            let texts = run[0].id().and_then(|id| self.inserted.get(&id.0));
+            let is_inserted = texts.is_some_and(|it| run.iter().all(|line| it.contains(&line.text[..])));
+            ids(run).filter(|id| !shown.contains(id) && (is_inserted || between.contains(id))).collect()
+        };
+        let (balance, mut spared) = (Balance::of(rewrite.balance()), Vec::new());
+        for (at, _) in rewrite.changes() {
+            let first = (at.start - view.first_line) as usize;
+            spared.extend(balance.spared(rewrite.now(at)?, new_in).into_iter().map(|place| first + place));
+        }
+        spared.into_iter().for_each(|place| rewrite.spare(place));
+        Ok(())
+    }
+}

@@ -1,0 +1,160 @@
+//! [Counts](crate::count) the lines that a decision on main would leave.
+//!
+//! A view has the file as it is now, and only the contested stretches as they were. As a rule that shows enough. Where it
+//! does not, the draft is left with a [`Recount`].
+
+use ogv_core::{Contender, Cut, EditId, FileId, FileView, Position, RepoPath, Result, split_lines};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::Draft;
+use crate::contest::sides;
+use crate::count::{Count, counted};
+use crate::line::{Line, LineId, each_line, is_worded, line_ids};
+use crate::line_set::LineSet;
+use crate::rewrite::Rewrite;
+use crate::sieve::Sieve;
+use crate::version::{families, versions_of};
+
+/// The texts that add up only if the file had them often enough, or seldom enough, when some edits were made.
+#[derive(Clone, Debug)]
+pub struct Recount {
+    pub file: FileId,
+    /// Those edits.
+    pub edits: Vec<EditId>,
+    /// A cut from just before their rivals. An edit says how far its author had read only to within a second, and what
+    /// came in between is as good as read.
+    pub before_rivals: Cut,
+    path: RepoPath,
+    /// The lines that go although no side of theirs has them. An edit that an undo holds again is signed after those.
+    unseen: FxHashSet<LineId>,
+    /// In the order of their texts. Each has the least that was `read`.
+    counts: Vec<(Vec<u8>, Count)>,
+}
+
+impl Recount {
+    /// Refuses the decision unless it adds up, given the file as the authors of those edits had `read` it.
+    pub fn check(&self, read: &FileView) -> Result<()> {
+        let mut found = FxHashMap::from_iter(self.counts.iter().map(|(text, _)| (&text[..], 0)));
+        for line in
+            each_line(read, &read.lines).filter(|it| it.id().is_none_or(|id| !self.unseen.contains(&id)))
+        {
+            found.get_mut(counted(&line.text)).into_iter().for_each(|count| *count += 1);
+        }
+        let fault = |(text, count): &(Vec<u8>, Count)| {
+            Count { read: count.read.max(found[&text[..]]), ..*count }.fault(text)
+        };
+        self.counts.iter().find_map(fault).map_or(Ok(()), |it| Err(it.refusal(&self.path)))
+    }
+}
+
+/// The parties to a decision in one file.
+pub(crate) struct Parties<'p, 'a> {
+    /// The held edits whose sides it takes. None is built on another.
+    pub taken: &'p [&'a Contender],
+    /// The edits that were made on the version which it starts from.
+    pub first: Vec<&'a Contender>,
+    pub rivals: &'p [&'a Contender],
+}
+
+impl Draft {
+    /// Refuses a `rewrite` that loses or doubles a line. Where the view cannot tell, it adds a [`Recount`].
+    pub(crate) fn count_lines<'a>(&mut self, rewrite: &Rewrite<'a>, parties: &Parties<'_, 'a>) -> Result<()> {
+        let view = rewrite.view;
+        let mut counts = self.in_doubt(rewrite, parties)?;
+        if counts.is_empty() {
+            return Ok(());
+        }
+        let bases = || parties.taken.iter().flat_map(|it| sides(it)).map(|it| &it.base);
+        let mut unseen = FxHashSet::from_iter(rewrite.removed()?.into_iter().filter_map(Line::id));
+        bases().flat_map(|it| line_ids(view, it)).for_each(|id| _ = unseen.remove(&id));
+        let mut read = FxHashMap::<Vec<u8>, FxHashSet<LineId>>::default();
+        for line in bases().flat_map(|it| each_line(view, it)).chain(removed_by(view, parties.rivals)) {
+            if counts.contains_key(counted(&line.text)) {
+                let id = line.id().filter(|id| !unseen.contains(id));
+                read.entry(counted(&line.text).to_vec()).or_default().extend(id);
+            }
+        }
+        // Whoever saw one line of an edit saw the others.
+        let mut seen =
+            FxHashSet::from_iter(bases().flat_map(|it| &it.origins).map(|run| run.edit).chain([0]));
+        parties.rivals.iter().for_each(|rival| _ = seen.remove(&rival.source));
+        let seen = FxHashSet::from_iter(seen.into_iter().map(|it| view.source(it).edit));
+        let (sieve, file) = (Sieve::of(counts.keys().copied()), split_lines(&view.lines.text));
+        for (at, text) in file.map(counted).enumerate().filter(|(_, text)| sieve.may_have(text)) {
+            if let Some((count, _)) = counts.get_mut(text) {
+                count.now += 1;
+                let old =
+                    rewrite.standing.at(at).id().filter(|id| seen.contains(&id.0) && !unseen.contains(id));
+                read.entry(text.to_vec()).or_default().extend(old);
+            }
+        }
+        let mut counts = Vec::from_iter(counts.into_iter().map(|(text, (count, more))| {
+            let (read, merged) =
+                (read.get(text).map_or(0, |it| it.len()), count.now.saturating_add_signed(more));
+            (text.to_vec(), Count { read, merged, ..count })
+        }));
+        counts.sort_by(|a, b| a.0.cmp(&b.0));
+        // That more of a text was read can excuse a gain, and never a loss.
+        counts.retain(|(text, it)| it.merged < it.now || it.read == 0 || it.fault(text).is_some());
+        let is_final = |count: &Count| count.merged < count.now || self.is_routine;
+        let path = view.last_entry.path.clone();
+        if let Some(fault) = counts.iter().filter(|it| is_final(&it.1)).find_map(|(text, it)| it.fault(text))
+        {
+            return Err(fault.refusal(&path));
+        }
+        if !counts.is_empty() {
+            let edits = parties.first.iter().map(|it| view.source(it.source).edit).collect();
+            let places = parties.rivals.iter().map(|it| view.source(it.source).receipt.position);
+            let cuts =
+                places.map(|at| Cut::from_iter([Position { number: at.number.saturating_sub(1), ..at }]));
+            let before_rivals = cuts.reduce(|all, next| all.meet(&next)).unwrap_or_default();
+            self.recounts.push(Recount { file: view.file, edits, before_rivals, path, unseen, counts });
+        }
+        Ok(())
+    }
+
+    /// The texts whose number a rewrite changes by more than the taken sides do, each with that change. But a rival's
+    /// line may go, unless a line like it has been removed.
+    fn in_doubt<'r, 'a>(
+        &self,
+        rewrite: &'r Rewrite<'a>,
+        parties: &Parties<'_, 'a>,
+    ) -> Result<FxHashMap<&'r [u8], (Count, isize)>> {
+        let mut counts = FxHashMap::<_, (Count, isize)>::default();
+        for (line, more) in rewrite.balance().filter(|(line, _)| is_worded(counted(&line.text))) {
+            counts.entry(counted(&line.text)).or_default().1 += more;
+        }
+        // Edits that are built on one held edit each show its changes, and may take back different parts of them.
+        for family in families(rewrite.view, parties.taken) {
+            let (versions, mut own) =
+                (versions_of(rewrite.view, &family, |_| true)?, FxHashMap::<_, isize>::default());
+            for (lines, more) in versions.iter().flat_map(|it| [(&it.base, -1), (&it.lines, 1)]) {
+                lines.iter().for_each(|line| *own.entry(counted(&line.text)).or_default() += more);
+            }
+            for (text, more) in own {
+                counts.get_mut(text).into_iter().for_each(|(count, _)| count.change_by(more));
+            }
+        }
+        let all = parties.taken.iter().chain(parties.rivals).flat_map(|it| sides(it));
+        let moved = self.moved.values().flat_map(|it| it.keys()).map(|text| counted(text));
+        let old =
+            FxHashSet::from_iter(all.flat_map(|it| split_lines(&it.base.text)).map(counted).chain(moved));
+        counts.retain(|text, (count, more)| match usize::try_from(*more) {
+            Ok(more) => more > count.added,
+            Err(_) => more.unsigned_abs() > count.removed && old.contains(text),
+        });
+        Ok(counts)
+    }
+}
+
+/// The lines from before the contest that some rivals have removed. One may have come after another, and a decision has.
+fn removed_by<'a>(view: &'a FileView, rivals: &[&'a Contender]) -> Vec<Line<'a>> {
+    let writers = FxHashSet::from_iter(rivals.iter().map(|it| view.source(it.source).edit));
+    let removed =
+        rivals.iter().filter(|it| it.settles.is_empty()).flat_map(|it| sides(it)).flat_map(|side| {
+            let (stay, writers) = (LineSet::from_iter(line_ids(view, &side.lines)), &writers);
+            let is_removed = move |id: LineId| !stay.contains(&id) && !writers.contains(&id.0);
+            each_line(view, &side.base).filter(move |line| line.id().is_some_and(&is_removed))
+        });
+    removed.collect()
+}

@@ -14,4 +14,4 @@ Two narrower rules were rejected: to skip exports that a later export takes back
 Where people have put other lines in the place of the exported ones, or beside that place, they count as having gone on from the change, and the guess is still made.
 
 **Test.** [`commit-that-is-like-an-undone-export-loses-nothing.py`](../../checks/bugs/tests/git/commit-that-is-like-an-undone-export-loses-nothing.py), and `a_commit_that_is_only_like_an_undone_export_is_held`.
-[`commit-that-is-like-a-replaced-export-loses-nothing.py`](../../checks/bugs/tests/git/commit-that-is-like-a-replaced-export-loses-nothing.py) shows what is left.
+[`commit-that-is-like-a-replaced-export-loses-nothing.py`](../../checks/bugs/tests/git/commit-that-is-like-a-replaced-export-loses-nothing.py) showed what was left, which [is fixed](a-guess-at-a-squash-only-holds.md).

@@ -15,4 +15,4 @@ If both sides removed something and Git reverts, it comes back.
 **Cost.** After a squash whose branch is gone, Git's change to a squashed line is held if people have other work in that file. So is its delete of a squashed file.
 
 **Test.** [`gits-revert-spares-an-equal-change-of-peoples.py`](../../checks/bugs/tests/git/gits-revert-spares-an-equal-change-of-peoples.py).
-[`gits-revert-spares-an-equal-file-of-peoples.py`](../../checks/bugs/tests/git/gits-revert-spares-an-equal-file-of-peoples.py) shows what is left.
+[`gits-revert-spares-an-equal-file-of-peoples.py`](../../checks/bugs/tests/git/gits-revert-spares-an-equal-file-of-peoples.py) showed what was left, which [is fixed](a-guess-at-a-squash-only-holds.md).

@@ -138,8 +138,32 @@ impl Git {
         })
     }
 
-    /// The commit that a branch, tag or other revision means.
+    /// The commit that a branch, tag or other revision means. A name that Git would take for either of two is refused.
     pub fn resolve(&self, revision: &str) -> Result<ObjectId> {
+        let meant = self.commit_named(revision)?;
+        for other in self.references_named(revision) {
+            if self.commit_named(&other).is_ok_and(|it| it != meant) {
+                fail!(
+                    Ambiguous, "{revision:?} names several commits in the Git repository";
+                    "give the whole name, such as {other:?}"
+                );
+            }
+        }
+        Ok(meant)
+    }
+
+    /// The references for which a short name stands, by the rules of `gitrevisions`.
+    pub(crate) fn references_named(&self, name: &str) -> impl Iterator<Item = String> {
+        let within =
+            ["", "refs/", "refs/tags/", "refs/heads/", "refs/remotes/"].map(|it| format!("{it}{name}"));
+        let exists = |whole: &String| {
+            let found = self.repo.try_find_reference(whole.as_str());
+            found.ok().flatten().is_some_and(|it| it.name().as_bstr() == whole.as_str())
+        };
+        within.into_iter().chain([format!("refs/remotes/{name}/HEAD")]).filter(exists)
+    }
+
+    pub(crate) fn commit_named(&self, revision: &str) -> Result<ObjectId> {
         let found = self.repo.rev_parse_single(format!("{revision}^{{commit}}").as_str());
         let advice = || format!("{revision:?} names no commit in the Git repository; see `git branch --all`");
         let found = found.explain(advice).map_err(|error| Error { code: Code::NotFound, ..error })?;

@@ -1,4 +1,3 @@
-# Known issue: If a Git commit happens to add the line that an unmerged export added, and people have since put another line in that place, the import takes it for a squash and leaves it out. The file is listed under `squashed`. [lost work]
 """Ada's `import os` is exported, and she replaces it. Git does not merge that. Gil adds `import os` and a use of it.
 Right: his import is in the tree or in a conflict. With CONTROL=1 nothing is exported.
 """

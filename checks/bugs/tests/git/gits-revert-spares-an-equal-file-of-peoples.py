@@ -1,4 +1,3 @@
-# Known issue: If Git gives a file exactly the text that someone has given it in ogv, and then reverts that, the import takes that person's change back too, with no conflict. [lost work]
 """Ada and Gil each add the same line, and nothing else. He reverts his.
 Right: hers stays. With CONTROL=1 she adds a second line too.
 """

@@ -1,6 +1,6 @@
 # Input: many files. People make random edits in each, and Git commits the result with no export to know it by, as a squash whose branch
 # is gone. Before that is imported they undo the last edits, or take them back by hand, or leave them. No two lines have one text.
-# Right: the import changes no file. Where nothing was taken back it holds nothing, and Git's next change lands. Keeping Git's side then
+# Right: the import changes no file. Where nothing was taken back it holds nothing, and Git's next change lands. Or it is held whole, if it takes back some of their work. Keeping Git's side then
 # leaves each of Git's lines once. The only others are new lines of people's that stand where Git's side changes nothing.
 # SEED and FILES choose other stories.
 import itertools
@@ -63,7 +63,16 @@ wrong = {path: f"came in: {tree[path].split()}" for path in paths if tree[path] 
 calm = [path for path in paths if stories[path][0] == "leave"]
 later = {path: changed(squashed[path]) for path in calm}
 tree = bring(later)
-wrong |= {path: "is held" for path in calm if tree[path] != later[path] or ada.conflicts(path)}
+for path in calm:
+    first, old, new = (it.split() for it in (numbers(12), squashed[path], later[path]))
+    added, removed = set(old) - set(first), set(first) - set(old)
+    # A move takes a line out of its place, and a moved line is its mover's.
+    is_moved = lambda before, after: [it for it in before if it in after] != [it for it in after if it in before]
+    may_wait = added - set(new) or removed & set(new) or is_moved(old, new) or is_moved(first, old) and set(old) - set(new)
+    if ada.conflicts(path) and may_wait and tree[path] == left[path]:
+        squashed[path] = later[path]
+    elif tree[path] != later[path] or ada.conflicts(path):
+        wrong[path] = f"is held: {new}"
 for conflict in (held := ada.conflicts()):
     path, gits = conflict.path, next(it for it in conflict.contenders if not it.in_tree)
     ada.decide(conflict, keep=gits.op)

@@ -15,6 +15,7 @@ use ogv_core::{Result, fail};
 
 use super::objects::flush;
 use super::sharing::Sharing;
+use super::upkeep;
 use crate::source::{Explain, Git};
 
 /// How long to wait for a lock of Git's.
@@ -47,10 +48,12 @@ impl Branch {
                 "export as that user, or list it under Git's setting safe.directory"
             );
         }
+        // An index that cannot be read or removed is Git's to mend, and need not stop an export.
+        upkeep::drop_outdated_index(&git.repo.objects.store_ref().path().join("pack")).ok();
         refuse_if_checked_out(&git, &name)?;
         refuse_if_nested(&git, &name)?;
         let found = git.repo.try_find_reference(name.as_ref()).explain(|| format!("cannot read {name}"))?;
-        let tip = found.map(|_| git.resolve(&name.to_string())).transpose()?;
+        let tip = found.map(|_| git.commit_named(&name.to_string())).transpose()?;
         Ok(Self { git, name, tip })
     }
 

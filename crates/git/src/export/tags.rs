@@ -13,6 +13,7 @@ use super::branch::Branch;
 use super::parents::Imports;
 use super::trailers::{cut_of_export, stale_in};
 use super::{Export, Writer, signature};
+use crate::source::Git;
 
 const LONGEST_FILE_NAME: usize = 255;
 
@@ -52,7 +53,7 @@ impl Tags {
             if taken.contains(&name) {
                 continue;
             }
-            let (reference, at) = match meaning(exact, &name, to.branch, &taken).await? {
+            let (reference, at) = match meaning(exact, &name, &branch.git, &taken).await? {
                 Ok((_, cut)) if !reached.covers(&cut.packs) => continue,
                 Ok((reference, cut)) => (reference, exact.at(cut)),
                 Err(reason) => {
@@ -98,7 +99,7 @@ impl Tags {
 async fn meaning(
     client: &Client,
     name: &str,
-    branch: &str,
+    git: &Git,
     taken: &BTreeSet<String>,
 ) -> Result<Result<(FullName, Token), String>> {
     let (Ok(reference), false) =
@@ -108,8 +109,8 @@ async fn meaning(
     };
     if format!("{name}.lock").split('/').any(|part| part.len() > LONGEST_FILE_NAME) {
         return Ok(Err("Git keeps a tag in a file, and no file can have so long a name".into()));
-    } else if name == branch {
-        return Ok(Err("in Git it would hide the exported branch, which has that name".into()));
+    } else if let Some(other) = git.references_named(name).next() {
+        return Ok(Err(format!("Git takes that name for {other:?}, and one would hide the other")));
     }
     let (above, directory) =
         (name.match_indices('/').filter_map(|(at, _)| taken.get(&name[..at])), format!("{name}/"));

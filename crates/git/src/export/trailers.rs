@@ -13,7 +13,7 @@ use crate::source::{Commit, Git};
 pub const OWN_EMAIL: &str = "ogv@invalid";
 /// Names the cut whose tree a commit has.
 const TOKEN: &str = "Ogv-Token: ";
-/// Names a cut that has the commit's changes, and those of the next few commits.
+/// Names a cut that has the commit's changes, and those of the next few commits, which a merge then joins.
 const WITHIN: &str = "Ogv-Within: ";
 /// Names a file that is not as the cut has it, because Git would reject that.
 const STALE: &str = "Ogv-Stale: ";
@@ -103,4 +103,16 @@ pub fn exported_cut(git: &Git, repository: OpId, commit: ObjectId) -> Result<Opt
     let is_listed = || Ok(exports_in(git, repository, commit)?.last().is_some_and(|last| last.0 == commit));
     let cut = cut_of_export(&git.commit(commit)?, repository, is_listed)?;
     Ok(cut.and_then(|(cut, is_whole)| is_whole.then_some(cut)))
+}
+
+/// The commit that comes before this one. For a mirror's merge, that is the last of the commits that it joins, which lead
+/// to its first parent.
+pub fn previous(git: &Git, repository: OpId, commit: &Commit) -> Option<ObjectId> {
+    if let [_, .., last] = commit.parents[..]
+        && let Some((cut, true)) = named_cut(commit, repository)
+        && git.commit(last).is_ok_and(|it| named_cut(&it, repository) == Some((cut, false)))
+    {
+        return Some(last);
+    }
+    commit.parents.first().copied()
 }

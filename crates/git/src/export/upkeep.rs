@@ -12,6 +12,9 @@ use rustix::process::{Pid, test_kill_process};
 use super::pack::{OWN, Pack};
 use super::sharing::{Sharing, UNFINISHED};
 
+/// Git's index of many packs, and the directory of one that is in layers.
+const INDEX: &str = "multi-pack-index";
+const LAYERS: &str = "multi-pack-index.d";
 /// So many packs of one class become one.
 const TOGETHER: usize = 16;
 /// The sizes that end the classes. To join larger packs would hold up a mirror, so those are left to `git repack`.
@@ -19,14 +22,10 @@ const CLASSES: [u64; 3] = [64 << 10, 1 << 20, 16 << 20];
 
 /// Removes what killed exports have left, and joins small packs. No other export may be writing.
 pub fn tidy(directory: &Path, hash: gix::hash::Kind, sharing: Sharing) -> io::Result<()> {
-    let mut indexed = BTreeSet::new();
-    for (path, name) in list(directory)?.into_iter().chain(list(&directory.join("multi-pack-index.d"))?) {
-        if name.starts_with(UNFINISHED) {
-            fs::remove_file(path)?;
-        } else if name == "multi-pack-index" || name.ends_with(".midx") {
-            indexed.extend(multi_index::File::at(path).map_err(io::Error::other)?.index_names().to_vec());
-        }
+    for (path, _) in list(directory)?.into_iter().filter(|(_, name)| name.starts_with(UNFINISHED)) {
+        fs::remove_file(path)?;
     }
+    let indexed = indexed(directory)?;
     let mut classes = CLASSES.map(|_| Vec::new());
     for (mark, name) in list(&directory.join(OWN))? {
         let (pack, index) =
@@ -44,6 +43,28 @@ pub fn tidy(directory: &Path, hash: gix::hash::Kind, sharing: Sharing) -> io::Re
     }
     let mut full = classes.iter().filter(|packs| packs.len() >= TOGETHER && !is_git_at_work(directory));
     full.try_for_each(|packs| join(directory, packs, hash, sharing))
+}
+
+/// The packs that Git's index of many packs names.
+fn indexed(directory: &Path) -> io::Result<BTreeSet<PathBuf>> {
+    let layers = list(&directory.join(LAYERS))?.into_iter().filter(|(_, name)| name.ends_with(".midx"));
+    let mut indexed = BTreeSet::new();
+    for path in layers.map(|(path, _)| path).chain(Some(directory.join(INDEX)).filter(|it| it.exists())) {
+        indexed.extend(multi_index::File::at(path).map_err(io::Error::other)?.index_names().to_vec());
+    }
+    Ok(indexed)
+}
+
+/// Removes that index if it names a pack that has been joined. `git multi-pack-index write` lists the packs before it takes
+/// its lock, so no export can always know of it. The index holds nothing that the packs lack.
+pub fn drop_outdated_index(directory: &Path) -> io::Result<()> {
+    if indexed(directory)?.iter().all(|name| directory.join(name).exists()) {
+        return Ok(());
+    }
+    unless_absent(fs::remove_dir_all(directory.join(LAYERS)))?;
+    let mut files =
+        list(directory)?.into_iter().filter(|(_, name)| name.starts_with(INDEX) && !name.ends_with(".lock"));
+    files.try_for_each(|(path, _)| unless_absent(fs::remove_file(path)))
 }
 
 /// `git gc` lists the packs as it starts, and fails if one has gone by its end. Its file is judged as Git judges it.

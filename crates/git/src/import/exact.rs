@@ -118,7 +118,8 @@ impl Importer<'_> {
             return Ok((0, self.send_held(id, path_of(new), rival, about).await?));
         }
         let mut held = self.held_in(id).await?;
-        let repeats = self.repeats_whole(id, after).await?;
+        let is_changed = self.stretch.files[&id].in_git() != after;
+        let repeats = is_changed && self.is_discarded(id).await? || self.repeats_whole(id, after).await?;
         self.stretch.files.get_mut(&id).expect("it was touched").is_diverged |= repeats;
         let lines = match after {
             Some(after) => self.meet_lines(draft, (id, after), held.as_mut(), about).await?,

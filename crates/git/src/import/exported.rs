@@ -15,8 +15,8 @@ use super::combine::{Snapshot, is_exported_as, pick};
 use super::importer::Importer;
 use super::owners::{has_had, holder_by, last_holder, outlines};
 use super::resume;
-use super::squashes::{Squash, is_taken_back};
-use super::survival::has_work_of;
+use super::squashes::Squash;
+use super::survival::{has_all_of, has_work_of};
 use super::touched::{Exported, Touched, path_of};
 use crate::export::trailers::{cut_of_export, exports_in, operations_of};
 use crate::source::{Change, Commit, Git, Version};
@@ -152,16 +152,19 @@ impl Importer<'_> {
         let all = BTreeSet::from_iter(left.iter().chain(&arrived).map(|(file, _)| *file));
         // What an import did and then took back is Git's work, which the tree still lacks.
         let mut own = &all - &resume::taken_back(self.client, &progress.unfinished).await?;
-        if only.is_some_and(|it| it.is_guess) {
+        if let Some(guess) = only.filter(|it| it.is_guess) {
             self.outbox.settle().await?;
             let versions =
                 [&left, &arrived].map(|files| BTreeMap::from_iter(files.iter().map(|(id, it)| (*id, it))));
             let reads = own.iter().map(|&file| (Target::File(file), Wanted::default()));
             for view in self.client.read_all(reads.collect()).await? {
-                if is_taken_back(self.git, &view, versions.each_ref().map(|it| it.get(&view.file).copied()))?
-                {
-                    own.remove(&view.file);
+                let [before, after] = versions.each_ref().map(|it| it.get(&view.file).copied().cloned());
+                let is_there = has_all_of(self.client, self.git, &view, &Change { before, after }).await?;
+                if !is_there {
                     self.stretch.taken_back.insert(view.file);
+                }
+                if !is_there || !guess.is_exact {
+                    own.remove(&view.file);
                 }
             }
         }

@@ -1,5 +1,6 @@
 //! The state of an import. Each of its steps adds methods to this, in a file of its own.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use gix::ObjectId;
@@ -77,4 +78,6 @@ pub(super) struct Unmerged {
     pub exports: Vec<(ObjectId, Token)>,
     /// What they have made of each path, with their places among `exports`.
     pub versions: BTreeMap<RepoPath, Vec<(usize, Option<Version>)>>,
+    /// See [`Unmerged::named`].
+    pub named: OnceCell<BTreeSet<usize>>,
 }

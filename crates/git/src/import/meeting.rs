@@ -70,9 +70,8 @@ impl Importer<'_> {
         let past = Past::new(self.client, id, self.exported_cut().await?);
         let mut texts = Comparison::new(&base, &standing.bytes, &theirs);
         let parted = self.part_coincidences(&mut texts, &standing.blame, &past).await?;
-        let repeats =
-            !self.stretch.repeated.contains(&after.entry.path) && self.repeats_lines(id, &texts).await?;
-        let mut is_clear = !texts.clashes();
+        let repeats = !texts.taken().is_empty() && self.is_discarded(id).await?
+            || !self.stretch.repeated.contains(&after.entry.path) && self.repeats_lines(id, &texts).await?;
         if repeats {
             // It may be a squash, whose lines are people's own, wherever those stand by now.
             texts.unique.extend(past.once_in_gits_place(&texts, parted).await?);
@@ -87,7 +86,6 @@ impl Importer<'_> {
             && self.client.rules().await?.keeps_all(&self.stretch.files[&id].start.view.last_entry.path)
         {
             texts = Comparison::new(&standing.bytes, &standing.bytes, joined);
-            is_clear = true;
         }
 
         let is_gits = |line: &Line| matches!(line, Line::By(writer, _) if past.is_shared(&writer.source));
@@ -103,25 +101,18 @@ impl Importer<'_> {
             found.inherit(&Text::default(), &traced);
         }
         let is_deleted = self.stretch.files[&id].start.view.entry.is_none();
-        let text = if texts.clashes() || repeats || is_deleted && !found.taken.is_empty() {
+        if texts.clashes() || repeats || is_deleted && !found.taken.is_empty() {
             self.outbox.settle().await?;
-            if is_clear && repeats
-                || held.is_some_and(|it| it.has(TrackKind::Content))
-                || !past.has_had(&base, &theirs).await?
-            {
-                if !found.missing().is_empty() {
-                    let mut guesses = found.base.clone();
-                    past.recall(&base, &mut guesses).await?;
-                    found.learn_base(&guesses);
-                }
-                let is_held = self.hold(id, found, (held, &past), [&from, &new], about).await?;
-                self.report.clashes.insert(after.entry.path.clone());
-                return Ok(is_held.then(|| standing.clone()));
+            if !found.missing().is_empty() {
+                let mut guesses = found.base.clone();
+                past.recall(&base, &mut guesses).await?;
+                found.learn_base(&guesses);
             }
-            standing.clone()
-        } else {
-            Text::of(&found.file_with(|region| found.side_of(region)).0)
-        };
+            let is_held = self.hold(id, found, (held, &past), [&from, &new], about).await?;
+            self.report.clashes.insert(after.entry.path.clone());
+            return Ok(is_held.then(|| standing.clone()));
+        }
+        let text = Text::of(&found.file_with(|region| found.side_of(region)).0);
         if let Some(held) = held.filter(|held| held.has(TrackKind::Content)) {
             held.drop_in(draft, TrackKind::Content);
             self.report.clashes.remove(&after.entry.path);

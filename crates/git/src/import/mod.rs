@@ -15,6 +15,7 @@ mod identify;
 mod importer;
 mod lines;
 mod meeting;
+mod one_sided;
 pub(crate) mod order;
 mod outbox;
 mod owners;
@@ -287,7 +288,8 @@ impl<'a> Importer<'a> {
                 self.absorb(export, cut, None).await?;
             }
             if !is_export {
-                self.absorb_squashed(&commit, &changes.files).await?;
+                self.absorb_squashed(&commit, &changes.files, step.exact).await?;
+                self.note_one_sided(&commit).await?;
             }
             self.begin_tracing(&commit, &changes.files).await?;
             let [mut about, part] =
@@ -300,15 +302,17 @@ impl<'a> Importer<'a> {
                 self.side_commit(&commit, changes.files, &part).await?;
                 self.end_tracing(commit.id, Some(&part)).await?;
             }
-            self.report.exact += u64::from(step.exact);
-            self.report.authors.extend(part.vouched);
+            if !is_export {
+                self.report.commits += 1;
+                self.report.exact += u64::from(step.exact);
+                self.report.authors.extend(part.vouched);
+            }
         }
         commit.parents.iter().for_each(|&parent| self.ancestry.release(parent));
         if self.stretch.files.is_empty() && self.files.cached_bytes() > CACHE_BYTES {
             self.outbox.drain().await?;
             self.files.forget_views();
         }
-        self.report.commits += 1;
         self.report.shallow |= self.git.shallow.contains(&commit.id);
         Ok(())
     }

@@ -37,8 +37,7 @@ pub(crate) fn plan(git: &Git, imported: Option<ObjectId>, tip: ObjectId) -> Resu
         fail!(
             Invalid,
             "{tip} does not descend from the last imported commit, {imported}: it is another branch, or history \
-             was rewritten. Merge that commit into it (`git merge -s ours {imported}` keeps your files as they \
-             are), and import again"
+             was rewritten. Merge that commit into it with `git merge {imported}`, and import again"
         );
     }
     Ok(steps)

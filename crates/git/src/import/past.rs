@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, future, stream};
 use ogv_client::Client;
 use ogv_core::api::{OpKind, Summary, Target};
 use ogv_core::{
@@ -13,7 +13,7 @@ use ogv_edit::UNDO_KIND;
 use tokio::sync::OnceCell;
 
 use super::blame::{Line, has_text, recall};
-use super::regions::{Comparison, Unique, bare};
+use super::regions::{Comparison, Region, Unique, bare};
 use crate::remote;
 
 /// How many of a file's newest views are all tried. Further back, the steps grow.
@@ -131,29 +131,6 @@ impl<'a> Past<'a> {
         Ok(moved)
     }
 
-    /// Whether people have made all of Git's change too, since Git last had the file. They have then gone on from it,
-    /// and need not be asked.
-    pub async fn has_had(&self, base: &[u8], theirs: &[u8]) -> Result<bool> {
-        let (packs, mut has_had) = (self.history().await?.chunk_by(|a, b| a.position == b.position), false);
-        for (age, pack) in packs.enumerate() {
-            let is_last = self.is_exported(pack[0].position) || pack.iter().any(|op| op.vouched.is_some());
-            if age > 0
-                && (age <= RECENT || age.is_power_of_two() || is_last)
-                && let Some(view) = self.text_at(pack[0].position).await?
-            {
-                // If no older view lacks it, it is Git that goes back to this one.
-                match Comparison::new(base, &view.lines.text, theirs).taken().is_empty() {
-                    false if has_had => return Ok(true),
-                    has_it => has_had = has_it,
-                }
-            }
-            if is_last {
-                break;
-            }
-        }
-        Ok(false)
-    }
-
     /// People's operations that Git is not known to have had, and that write one of these `texts` or copy one of these
     /// `lines`.
     pub async fn placers(&self, texts: &BTreeSet<&[u8]>, lines: &BTreeSet<LineId>) -> Result<BTreeSet<OpId>> {
@@ -177,15 +154,32 @@ impl<'a> Past<'a> {
         Ok(!self.placers(lines, &BTreeSet::new()).await?.is_empty())
     }
 
+    /// The file after each pack with such operations.
+    async fn unshared_texts(&self) -> Result<impl Stream<Item = Result<Option<FileView>>>> {
+        let mut packs = Vec::from_iter(self.unshared().await?.map(|op| op.position));
+        packs.dedup();
+        Ok(stream::iter(packs).map(|pack| self.text_at(pack)).buffered(RECENT))
+    }
+
+    /// Whether people have at some time had just the lines that Git inserts in one of these regions.
+    pub async fn has_inserted(&self, texts: &Comparison<'_>, regions: &[&Region]) -> Result<bool> {
+        let lines = BTreeSet::from_iter(
+            regions.iter().flat_map(|it| &texts.theirs[it.theirs.clone()]).map(|it| bare(it)),
+        );
+        if lines.is_empty() || !self.has_written(&lines).await? {
+            return Ok(false);
+        }
+        let had_them = |view: FileView| texts.is_made_in(&view.lines.text, regions);
+        self.unshared_texts().await?.try_any(|view| future::ready(view.is_some_and(had_them))).await
+    }
+
     /// Of some lines that both sides have added, those that people have at some time had where Git has them.
     pub async fn once_in_gits_place(
         &self,
         texts: &Comparison<'_>,
         mut lines: Vec<Unique>,
     ) -> Result<Vec<Unique>> {
-        let mut packs = Vec::from_iter(self.unshared().await?.map(|op| op.position));
-        packs.dedup();
-        let mut views = stream::iter(packs).map(|pack| self.text_at(pack)).buffered(RECENT);
+        let mut views = self.unshared_texts().await?;
         let (base, theirs, mut found) = (texts.base.concat(), texts.theirs.concat(), Vec::new());
         while !lines.is_empty()
             && let Some(view) = views.try_next().await?

@@ -122,6 +122,14 @@ impl<'a> Comparison<'a> {
         })
     }
 
+    /// Whether another version of the file has just Git's lines in one of these regions.
+    pub fn is_made_in(&self, version: &[u8], regions: &[&Region]) -> bool {
+        let (base, theirs) = (self.base.concat(), self.theirs.concat());
+        let other = Comparison::new(&base, version, &theirs);
+        let mut met = other.regions.iter().filter(|it| regions.iter().any(|own| own.base == it.base));
+        met.any(|it| other.ours[it.ours.clone()] == other.theirs[it.theirs.clone()])
+    }
+
     pub fn clashes(&self) -> bool {
         self.taken().iter().any(|region| self.is_changed_here(region))
     }

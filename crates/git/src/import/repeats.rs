@@ -3,7 +3,7 @@
 //! Such a commit may be the squash of an export that the Git repository no longer has. History cannot tell that from a
 //! change which Git means to make again, so it is held, and people are asked.
 //!
-//! They are asked too if it is Git that takes back what both have added, since Git may only mean its own.
+//! They are asked too if it is Git that takes back what both have done, since Git may only mean its own.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,6 +20,7 @@ use super::past::{LineId, Past};
 use super::regions::{Comparison, Region, bare};
 use super::rival;
 use super::touched::{Touched, path_of};
+use crate::remote;
 use crate::source::Version;
 
 /// New files whose paths are looked up at a time.
@@ -56,6 +57,15 @@ impl Importer<'_> {
         if !added.is_empty() && past.has_written(&added).await? {
             return Ok(true);
         }
+        // The rest, such as a blank line, is known only by its place.
+        let inserted =
+            Vec::from_iter(worked_on.iter().copied().filter(|it| it.ours.is_empty() && it.base.is_empty()));
+        if past.has_inserted(texts, &inserted).await? {
+            return Ok(true);
+        }
+        if self.restores_peoples_removal(id, texts, &inserted, &past).await? {
+            return Ok(true);
+        }
         let copyable = Vec::from_iter(view.lines.origins.iter().map(|run| view.copyable(*run)));
         let copies = Vec::from_iter(predict::items(&copyable).map(|(edit, at)| (view.source(edit).edit, at)));
         let (mut by_maker, mut gone) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
@@ -81,17 +91,13 @@ impl Importer<'_> {
         Ok(false)
     }
 
-    /// Whether Git removes a line that both sides have added, and that it has not had from people. If its last version is
-    /// the very file that they have, it is taken to have squashed their work.
+    /// Whether Git removes a line that both sides have added, and that it is not known to have had from people.
     async fn removes_peoples_line(
         &self,
         id: FileId,
         texts: &Comparison<'_>,
         past: &Past<'_>,
     ) -> Result<bool> {
-        if texts.base == texts.ours {
-            return Ok(false);
-        }
         let file = &self.stretch.files[&id];
         let writers = Vec::from_iter(file.start.view.authors(&file.start.view.lines));
         let [had, stays] =
@@ -110,7 +116,7 @@ impl Importer<'_> {
         // An export has all of an edit or none of it.
         let lacked = texts.ours.iter().zip(&writers).filter(|(line, _)| !had.contains(bare(line)));
         let partial = BTreeSet::from_iter(lacked.map(|(_, writer)| writer.edit));
-        for version in self.exported_versions(file) {
+        for version in self.exported_versions(file)? {
             if gone.iter().all(|(_, writer)| partial.contains(&writer.edit)) {
                 break;
             }
@@ -127,11 +133,43 @@ impl Importer<'_> {
         Ok(false)
     }
 
-    /// What Git may have squashed of a file, newest first.
-    fn exported_versions<'s>(&'s self, file: &'s Touched) -> impl Iterator<Item = &'s Version> {
-        let unmerged = file.before.iter().filter_map(|it| self.unmerged.versions.get(&it.entry.path));
-        let unmerged = unmerged.flatten().rev().flat_map(|(_, version)| version);
-        file.exported.iter().flat_map(|it| &it.version).chain(unmerged)
+    /// Whether one of Git's insertions puts back just what both sides have removed, and Git is not known to have had that
+    /// removal from people.
+    async fn restores_peoples_removal(
+        &self,
+        id: FileId,
+        texts: &Comparison<'_>,
+        inserted: &[&Region],
+        past: &Past<'_>,
+    ) -> Result<bool> {
+        let file = &self.stretch.files[&id];
+        let view = &file.start.view;
+        let makers = Vec::from_iter(predict::items(&view.gaps).map(|(maker, _)| view.source(maker).edit.op));
+        for &region in inserted {
+            if !past
+                .before(makers[region.ours.start])
+                .await?
+                .is_some_and(|it| has_text(&it) && texts.is_made_in(&it.lines.text, &[region]))
+            {
+                continue;
+            }
+            let squashed =
+                self.exported_versions(file)?.next().map(|it| self.git.blob(it.blob)).transpose()?;
+            if squashed.is_none_or(|bytes| texts.is_made_in(&bytes, &[region])) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// What Git is known to have merged or squashed of a file, newest first.
+    fn exported_versions<'s>(&'s self, file: &'s Touched) -> Result<impl Iterator<Item = &'s Version>> {
+        let mut squashed = Vec::new();
+        for versions in file.before.iter().filter_map(|it| self.unmerged.versions.get(&it.entry.path)) {
+            let named = self.unmerged.named(self.git, self.tip)?;
+            squashed.extend(versions.iter().rev().filter(|it| named.contains(&it.0)).flat_map(|it| &it.1));
+        }
+        Ok(file.exported.iter().flat_map(|it| &it.version).chain(squashed))
     }
 
     /// Whether Git gives a touched file the name, the lack of one, or the binary content that people last took from it, or
@@ -154,7 +192,7 @@ impl Importer<'_> {
             && entry.is_none_or(|new| new.path != old.entry.path && holds(view, b""))
             && !file.is_diverged
             && !past.is_shared(view.source(0))
-            && self.exported_versions(file).next().is_none()
+            && self.exported_versions(file)?.next().is_none()
         {
             return Ok(true);
         }
@@ -205,10 +243,17 @@ impl Importer<'_> {
             let bytes = git.blob(new.blob)?;
             let lines = split_lines(&bytes).filter(|line| is_worded(line));
             let lines = BTreeSet::from_iter(lines.map(bare));
+            let is_deleted_as = async |file, bytes: &[u8]| {
+                let view = remote::view(client, file).await?;
+                let is_peoples =
+                    !Past::new(client, file, export.clone()).is_shared(view.source(view.named_by));
+                Result::<_>::Ok(view.entry.is_none() && is_peoples && holds(&view, bytes))
+            };
             for file in files {
                 // What has no lines to be known by goes by its path alone.
                 if !is_text(&bytes)
                     || lines.is_empty()
+                    || is_deleted_as(file, &bytes).await?
                     || Past::new(client, file, export.clone()).has_written(&lines).await?
                 {
                     return Ok(Some(path_of(new)));

@@ -9,6 +9,7 @@ use crate::source::Changes;
 /// What one import did.
 #[derive(Debug, Default)]
 pub struct Imported {
+    /// Without the exports, whose changes were here already.
     pub commits: u64,
     /// Those of `commits` that have a token of their own.
     pub exact: u64,

@@ -44,11 +44,9 @@ pub(super) async fn draft(
         };
         // Its creation may be held, or be in a claim that has yet to be published.
         let Some(view) = past.view_at(cut).await? else { continue };
-        // People who had the change and went on from it need not be asked. But a view may be older than
-        // the version that Git built on, and then it is Git that goes back to it.
-        let is_recent = shared.first().is_none_or(|last| age <= *last);
+        // A view that has the change already would leave it out, though people have gone on from there.
         if let Some(outcome) = combine(&view, before, after)
-            && (is_recent || !has_part(&view, before, after))
+            && (age == 0 || !has_part(&view, before, after))
         {
             return outcome.draft(&mut draft, &view).map(|()| draft);
         }

@@ -2,22 +2,21 @@
 //!
 //! Nothing need mark such a commit. So each of its files is compared with the exports that the Git repository has, and
 //! where it has all that one of those changes, it is measured from that export, as a merge would be. That is a guess, unless the
-//! commit's message names the export. No guess is made that would leave out a change which people have taken back.
+//! commit's message names the export. A guess is taken only where the tree has all of that change, so it leaves nothing out.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use gix::ObjectId;
-use ogv_core::{FileView, OpId, RepoPath, Result, split_lines};
+use ogv_core::{OpId, RepoPath, Result, Token, split_lines};
 use ogv_edit::{Grain, diff_lines, is_worded, merge};
 
-use super::blame::{has_text, is_text};
-use super::combine::{Snapshot, converted_like, holds};
+use super::blame::is_text;
+use super::combine::Snapshot;
 use super::importer::{Importer, Unmerged};
 use super::order;
-use super::regions::Comparison;
 use super::touched::{Exported, path_of};
-use crate::export::trailers::cut_of_export;
+use crate::export::trailers::{cut_of_export, previous};
 use crate::source::{Change, Commit, Git, Version};
 
 /// How many of the newest commits of each branch are searched for exports.
@@ -36,13 +35,12 @@ impl Unmerged {
                 let Some(Ok(commit)) = next.filter(|&id| seen.insert(id)).map(|id| git.commit(id)) else {
                     break;
                 };
-                next = commit.parents.first().copied();
-                found.extend(cut_of_export(&commit, repository, || Ok(false))?.map(|(cut, _)| (commit, cut)));
+                next = previous(git, repository, &commit);
+                let cut = cut_of_export(&commit, repository, || Ok(false))?;
+                found.extend(cut.map(|(cut, _)| (next, commit, cut)));
             }
-            for (commit, cut) in found.into_iter().rev() {
-                for change in
-                    git.changes_with_keys(git.tree(commit.parents.first().copied())?, commit.tree)?.files
-                {
+            for (before, commit, cut) in found.into_iter().rev() {
+                for change in git.changes_with_keys(git.tree(before)?, commit.tree)?.files {
                     all.versions
                         .entry(change.path().clone())
                         .or_default()
@@ -52,6 +50,20 @@ impl Unmerged {
             }
         }
         Ok(all)
+    }
+
+    /// The places of those whose tokens are in the message of `tip`, or of an ancestor. Git has had their changes.
+    pub fn named(&self, git: &Git, tip: ObjectId) -> Result<&BTreeSet<usize>> {
+        if let Some(named) = self.named.get() {
+            return Ok(named);
+        }
+        let mut tokens = BTreeSet::new();
+        for commit in order::ancestors(git, tip)? {
+            tokens.extend(tokens_in(&git.commit(commit)?));
+        }
+        let places =
+            (0..self.exports.len()).filter(|&place| tokens.contains(&self.exports[place].1.to_string()));
+        Ok(self.named.get_or_init(|| places.collect()))
     }
 
     /// The newest export whose change to a file is within one that a `child` of `parent` makes.
@@ -98,11 +110,17 @@ impl Unmerged {
     }
 }
 
+fn tokens_in(commit: &Commit) -> impl Iterator<Item = String> {
+    commit.message.split_whitespace().filter(|word| word.parse::<Token>().is_ok()).map(str::to_owned)
+}
+
 /// The files of an export that a commit has.
 pub(super) struct Squash {
     pub paths: BTreeSet<RepoPath>,
     /// Whether the commit may only happen to make the same changes.
     pub is_guess: bool,
+    /// Whether it ends its stretch. After any other, Git may yet take those changes back, and mean only its own.
+    pub is_exact: bool,
 }
 
 struct Within {
@@ -194,31 +212,6 @@ fn is_on_the_way(first: &Snapshot, middle: &Snapshot, last: &Snapshot) -> bool {
                 && is_telling())
 }
 
-/// Whether some part of a file is again as it was before an export changed it from `old` to `new`.
-pub(super) fn is_taken_back(git: &Git, view: &FileView, [old, new]: [Option<&Version>; 2]) -> Result<bool> {
-    let (Some(old), Some(new), Some(own)) = (old, new, &view.entry) else {
-        return Ok(match (old, new) {
-            (None, Some(new)) => view
-                .entry
-                .as_ref()
-                .is_none_or(|own| own.path != new.entry.path && view.total_lines == 0 && has_text(view)),
-            _ => view.entry.is_some(),
-        });
-    };
-    if old.entry.path != new.entry.path && own.path == old.entry.path
-        || old.entry.mode != new.entry.mode && own.mode == old.entry.mode
-    {
-        return Ok(true);
-    }
-    let (base, exported) = (git.blob(old.blob)?, git.blob(new.blob)?);
-    if !has_text(view) || !is_text(&base) || !is_text(&exported) {
-        return Ok(base != exported && holds(view, &base));
-    }
-    let [base, exported] = converted_like(&view.lines.text, [&base, &exported]);
-    let texts = Comparison::new(&base, &view.lines.text, &exported);
-    Ok(texts.taken().into_iter().any(|region| !texts.is_changed_here(region)))
-}
-
 impl Importer<'_> {
     /// Git may have picked some of an export's `changes` since `base`, and have reverted them. To bring those again is its own
     /// doing. So such a file's change starts at the exported version that was picked.
@@ -268,7 +261,12 @@ impl Importer<'_> {
     }
 
     /// Brings into the stretch the files in which a commit has an export's change. `changes` are from its first parent.
-    pub(super) async fn absorb_squashed(&mut self, commit: &Commit, changes: &[Change]) -> Result<()> {
+    pub(super) async fn absorb_squashed(
+        &mut self,
+        commit: &Commit,
+        changes: &[Change],
+        is_exact: bool,
+    ) -> Result<()> {
         let [parent] = commit.parents[..] else { return Ok(()) };
         let (mut found, mut forks) = (BTreeMap::<usize, BTreeSet<RepoPath>>::new(), BTreeMap::new());
         for change in changes {
@@ -282,12 +280,12 @@ impl Importer<'_> {
         }
         for (place, paths) in found {
             let (export, cut) = self.unmerged.exports[place].clone();
-            let token = cut.to_string();
-            let is_guess = !commit.message.split_whitespace().any(|word| word == token);
+            let is_guess = !tokens_in(commit).any(|token| token == cut.to_string());
             if let Some(cut) = self.cut_here(cut)
                 && !self.git.is_ancestor(commit.id, export)?
             {
-                let squashed = self.absorb(export, Some(cut), Some(&Squash { paths, is_guess })).await?;
+                let squashed =
+                    self.absorb(export, Some(cut), Some(&Squash { paths, is_guess, is_exact })).await?;
                 self.report.squashed.extend(squashed);
             }
         }

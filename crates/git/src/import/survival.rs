@@ -130,6 +130,14 @@ async fn shows_elsewhere(client: &Client, git: &Git, change: &Change) -> Result<
     }
 }
 
+/// Whether a file has all of a change: its lines, and any path that it gives or takes.
+pub(super) async fn has_all_of(client: &Client, git: &Git, view: &FileView, change: &Change) -> Result<bool> {
+    let [old, new] = [&change.before, &change.after].map(|it| it.as_ref().map(|it| &it.entry.path));
+    let own = view.entry.as_ref().map(|it| &it.path);
+    let is_placed = own == new || old == new && own.is_some();
+    Ok(is_placed && (new.is_none() || shows(client, git, view, change).await?))
+}
+
 async fn shows(
     client: &Client,
     git: &Git,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gix::ObjectId;
-use ogv_core::{Edit, EditId, FileId, Held, RepoPath, Signed, TrackKind};
+use ogv_core::{Cut, Edit, EditId, FileId, Held, RepoPath, Signed, TrackKind};
 use ogv_edit::predict;
 
 use super::blame::Text;
@@ -19,8 +19,10 @@ pub(super) struct Stretch {
     pub versions: BTreeMap<RepoPath, Version>,
     /// The paths at which Git has made an export's change a second time, and so has meant it.
     pub repeated: BTreeSet<RepoPath>,
-    /// The files in which Git may have squashed an export's change that people have taken back.
+    /// The files in which Git may have squashed an export's change that the tree no longer has whole.
     pub taken_back: BTreeSet<FileId>,
+    /// For each merge that keeps one parent's tree and discards the others', the last exported cut that this parent has.
+    pub one_sided: Vec<Cut>,
     /// What the open draft gives each file that it creates.
     pub creating: BTreeMap<RepoPath, Drafted>,
 }

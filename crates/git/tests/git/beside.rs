@@ -97,13 +97,23 @@ async fn a_line_that_git_takes_out_and_brings_back_is_not_mistaken_for_one_that_
 async fn a_change_that_both_made_is_made_once() {
     let (world, base) = imported(&[("f", "a b c"), ("gone", "x")]).await;
     world.write("f", "a b same c").await;
-    world.write("f", "a b better c").await;
     world.create("added", "same").await;
     world.change("gone", |draft, view| draft.delete(view)).await;
     world.import(world.commit("ben", &[base], &tree(&[("f", "a b same c"), ("added", "same")]))).await;
 
-    assert_eq!(world.tree().await, tree(&[("f", "a b better c"), ("added", "same")]));
+    assert_eq!(world.tree().await, tree(&[("f", "a b same c"), ("added", "same")]));
     assert_eq!(world.conflicts().await, [""; 0]);
+}
+
+#[tokio::test]
+async fn a_change_that_people_have_made_and_replaced_is_held() {
+    let (world, base) = imported(&[("f", "a b c")]).await;
+    world.write("f", "a b same c").await;
+    world.write("f", "a b better c").await;
+    world.import(world.commit("ben", &[base], &tree(&[("f", "a b same c")]))).await;
+
+    assert_eq!(world.tree().await, tree(&[("f", "a b better c")]));
+    assert_eq!(world.conflicts().await, ["f: admin ben"]);
 }
 
 #[tokio::test]

@@ -55,6 +55,7 @@ These replace what the pages below say on the same subjects.
 | [The long runs of 0.5](long-runs-of-0.5.md) | What 14,000 seeds of the simulator found |
 | [A cheaper client](a-cheaper-client.md) | What the client and the generator cost, and `log --grep` |
 | [A mirror that keeps up](a-mirror-that-keeps-up.md) | One commit for a rush, packs, and tags |
+| [A mirror's first parents are cuts](first-parents-are-cuts.md) | Merges for steps of several commits, and a commit for each branch |
 | [Reading a long history](reading-a-long-history.md) | `log`, `git at`, `sync` and `clone` beside Git, on 70,000 commits |
 | [Serving a request](serving-a-request.md) | The allocator, busy connections, and finding a path |
 | [What level 5 costs](what-level-5-costs.md) | This version and 0.3.0 in turn |

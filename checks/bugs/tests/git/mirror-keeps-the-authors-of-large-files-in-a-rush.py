@@ -1,8 +1,6 @@
 """Twenty agents land 600 quick edits while the mirror is down, and each adds a line to one file of 1 MB. It is started again.
 Wrong: `git blame` gives those lines to the exporter. Right: each has its author. `CONTROL=1` has a file of 0.1 MB."""
 
-# Known issue: A mirror that is behind by a rush credits new lines to the exporter in Git, if the rush has over 500 authors, or their versions of shared files have over 16 MiB. `ogv blame` has their authors. [wrong answer, race]
-
 import threading
 from concurrent.futures import ThreadPoolExecutor
 

@@ -4,9 +4,12 @@ mod attributes;
 mod branch;
 mod follow;
 mod fsck;
+mod groups;
+mod merges;
 mod objects;
 mod pack;
 mod parents;
+mod rush;
 mod sharing;
 mod steps;
 mod tags;
@@ -94,6 +97,8 @@ struct Writer<'a> {
     /// The last commit, and the cut whose tree it has, if that is known.
     tip: Option<ObjectId>,
     cut: Option<Token>,
+    /// The last commit with the tree of a cut, while the tip has only a part of the next. The commit of that cut merges the two.
+    fork: Option<ObjectId>,
     trees: Trees<'a>,
     commits: usize,
 }
@@ -114,7 +119,7 @@ impl<'a> Writer<'a> {
         }
         let mut trees = Trees::new(&branch.git, branch.tip)?;
         trees.stale = stale_in(&branch.git, client.signer().repository, branch.tip)?;
-        Ok(Self { branch, message, exporter, tip: branch.tip, cut, trees, commits: 0 })
+        Ok(Self { branch, message, exporter, tip: branch.tip, cut, fork: None, trees, commits: 0 })
     }
 
     fn git(&self) -> &'a Git {
@@ -145,7 +150,11 @@ impl<'a> Writer<'a> {
         let since = if self.may_differ(client, self.tip)? { None } else { self.cut.as_ref() };
         let start = since.map(|cut| self.start(self.tip, imports).map(|tree| (tree, cut))).transpose()?;
         let tree = self.trees.write_cut(client, start, imports.base, progress).await?;
-        if parents != Vec::from_iter(self.tip) || parents.is_empty() || self.git().tree(self.tip)? != tree {
+        if self.fork.is_some()
+            || parents != Vec::from_iter(self.tip)
+            || parents.is_empty()
+            || self.git().tree(self.tip)? != tree
+        {
             self.commit_cut(client, credits, tree, parents).await?;
         }
         self.cut = Some(client.token());
@@ -162,12 +171,42 @@ impl<'a> Writer<'a> {
     ) -> Result<()> {
         let last = client.log(Filter::default()).try_next().await?;
         let last = String::from_iter(last.map(|op| format!("{LAST_OP}{}\n", op.id)));
-        let message = format!(
-            "{}\n\n{credits}{last}{}",
-            self.message.trim_end(),
-            trailers(client, tree, true, &self.trees.stale)
-        );
-        self.commit(&self.exporter.clone(), &message, tree, parents)
+        let message = format!("{}\n\n{credits}{last}", self.message.trim_end());
+        self.commit_as(client, (self.exporter.clone(), message), tree, parents)
+    }
+
+    /// `tree` is that of the client's cut. Only such commits are first parents, so this merges any parts before it.
+    fn commit_as(
+        &mut self,
+        client: &Client,
+        (author, message): (Signature, String),
+        tree: ObjectId,
+        mut parents: Vec<ObjectId>,
+    ) -> Result<()> {
+        if let Some((fork, parts)) = self.fork.take().zip(self.tip) {
+            parents.retain(|it| *it != parts);
+            parents = [vec![fork], parents, vec![parts]].concat();
+        }
+        self.commit(&author, &(message + &trailers(client, tree, true, &self.trees.stale)), tree, parents)
+    }
+
+    /// `tree` has only a part of what the client's cut brings.
+    fn commit_part(
+        &mut self,
+        client: &Client,
+        (author, message): (Signature, String),
+        tree: ObjectId,
+        mut parents: Vec<ObjectId>,
+    ) -> Result<()> {
+        if parents.is_empty() {
+            let before = client.at(self.cut.clone().expect("a mirror starts at a cut"));
+            let about = (self.exporter.clone(), format!("{}\n\n", self.message.trim_end()));
+            let empty = self.trees.objects.write(&self.git().repo, &gix::objs::Tree::empty())?;
+            self.commit_as(&before, about, empty, Vec::new())?;
+            parents.extend(self.tip);
+        }
+        self.fork.get_or_insert(parents[0]);
+        self.commit(&author, &(message + &trailers(client, tree, false, &self.trees.stale)), tree, parents)
     }
 
     fn commit(

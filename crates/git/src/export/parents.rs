@@ -10,7 +10,7 @@ use ogv_client::{Client, Listing};
 use ogv_core::{OpId, RepoPath, Result, fail};
 
 use super::branch::Branch;
-use super::trailers::{cut_of_export, exported_cut};
+use super::trailers::{cut_of_export, exported_cut, previous};
 use crate::import::survival::{has_work_of, lost_in};
 use crate::source::Git;
 use crate::{held, record};
@@ -88,7 +88,7 @@ impl Imports {
                     "bring it back with `ogv git import --rev {name}`, or export to another `--branch`"
                 );
             }
-            next = export(commit.parents.first().copied())?;
+            next = export(previous(git, client.signer().repository, &commit))?;
         }
         let Some(imported) = imported else { return Ok(()) };
         let lost = lost_in(&live, git, imported).await?;

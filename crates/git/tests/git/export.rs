@@ -190,8 +190,10 @@ async fn changes_in_one_pack_are_separate_commits_unless_they_share_a_file() {
     world.client.submit(batch).await.unwrap();
     let to = Export { repository: world.repo.path(), branch: "out", message: "Export" };
     let done = ogv_git::Mirror::new(to).catch_up(&world.client).await.unwrap();
-    assert_eq!((done.commits, world.git_tree(done.commit)), (3, world.tree().await));
-    let last = world.git().commit(done.commit).unwrap();
+    assert_eq!((done.commits, world.git_tree(done.commit)), (4, world.tree().await));
+    let [before, last] = world.git().parents(done.commit).unwrap()[..] else { panic!("it is no merge") };
+    assert_eq!(world.git_tree(before), tree(&[("f", "a b c")]));
+    let last = world.git().commit(last).unwrap();
     assert!(last.message.starts_with("Second\n\nFirst\n\n"), "{}", last.message);
     assert!(world.git().commit(last.parents[0]).unwrap().message.starts_with("Apart\n"));
 }
@@ -282,6 +284,18 @@ async fn with_an_undone_export(world: &World) -> [gix::ObjectId; 2] {
     [base, done.commit]
 }
 
+/// A commit whose message names an export, as that of `git merge --squash` does.
+fn squash_of(
+    world: &World,
+    export: gix::ObjectId,
+    parent: gix::ObjectId,
+    files: &[(&str, &str)],
+) -> gix::ObjectId {
+    let (files, ben) = (world.write_tree(&tree(files)), "ben <ben@example.org> 1700000000 +0100");
+    let message = world.git().commit(export).unwrap().message.replace("\nOgv-", "\n    Ogv-");
+    world.raw_commit(format!("tree {files}\nparent {parent}\nauthor {ben}\ncommitter {ben}\n\n{message}"))
+}
+
 #[tokio::test]
 async fn a_commit_that_is_only_like_an_undone_export_is_held() {
     let world = World::new().await;
@@ -295,11 +309,7 @@ async fn a_commit_that_is_only_like_an_undone_export_is_held() {
 async fn a_squashed_export_is_not_made_again_unless_git_repeats_it() {
     let world = World::new().await;
     let [base, exported] = with_an_undone_export(&world).await;
-    let files = world.write_tree(&tree(&[("f", "bad a b c ben"), ("new", "bad")]));
-    let (ben, message) =
-        ("ben <ben@example.org> 1700000000 +0100", world.git().commit(exported).unwrap().message);
-    let squash =
-        world.raw_commit(format!("tree {files}\nparent {base}\nauthor {ben}\ncommitter {ben}\n\n{message}"));
+    let squash = squash_of(&world, exported, base, &[("f", "bad a b c ben"), ("new", "bad")]);
     assert_eq!(world.import(squash).await.squashed.len(), 2);
     assert_eq!(world.tree().await, tree(&[("f", "a b c ben")]));
 
@@ -316,11 +326,11 @@ async fn a_later_export_brings_back_a_pick_that_git_reverted() {
     world.import(base).await;
     world.write("f", "one a b c").await;
     world.create("new", "one").await;
-    export(&world, &world.client).await.unwrap();
+    let picked = export(&world, &world.client).await.unwrap().commit;
     world.write("f", "one a b c two").await;
     let later = export(&world, &world.client).await.unwrap().commit;
 
-    let pick = world.commit("ben", &[base], &tree(&[("f", "one a b c"), ("new", "one")]));
+    let pick = squash_of(&world, picked, base, &[("f", "one a b c"), ("new", "one")]);
     let (revert, all) = (world.commit("ben", &[pick], &first), world.tree().await);
     world.import(revert).await;
     assert_eq!(world.tree().await, tree(&[("f", "a b c two")]));

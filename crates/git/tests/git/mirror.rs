@@ -46,7 +46,8 @@ async fn only_a_rush_becomes_one_commit() {
     world.create("last", "a").await;
     let mut mirror = Mirror::new(to(&world));
     let done = mirror.catch_up(&world.client).await.unwrap();
-    assert_eq!((done.commits, world.git_tree(done.commit)), (602, world.tree().await));
+    assert_eq!(world.git_tree(done.commit), world.tree().await);
+    assert_eq!(git(&world, "rev-list --count --no-merges --min-parents=1 out"), "602");
     assert!(git(&world, "log -1 out~").contains("Co-authored-by: admin"));
 
     create_many(&world, "again", 2).await;

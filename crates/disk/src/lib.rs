@@ -1,6 +1,7 @@
 //! What a node asks of its disk. [`RealDisk`] is a directory; [`MemoryDisk`] is for tests, and loses writes.
 
 mod account;
+mod lasting;
 mod memory;
 mod real;
 mod threads;
@@ -18,6 +19,15 @@ pub use threads::{background, blocking, is_repeatable};
 pub trait Disk: Send + Sync {
     /// Opens a file, or creates it. Its name is durable once the file has been synced.
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// The same for a file that only grows, and that the next start must find. Its sync fails unless the name still
+    /// leads to it.
+    fn open_lasting(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.open(name)
+    }
+    /// Fails if any file that was opened as lasting is no longer there. So do the syncs of the others, until it is back.
+    fn check_lasting(&self) -> io::Result<()> {
+        Ok(())
+    }
     /// The whole of a small file, if it exists.
     fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>>;
     /// Durably gives a small file new content. After a crash it has the old or the new.

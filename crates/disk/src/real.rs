@@ -9,21 +9,45 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::BoxFuture;
 
+use crate::lasting::{Place, Places};
 use crate::{Disk, File, Writes, blocking};
 
 pub struct RealDisk {
     root: PathBuf,
+    /// Shows that `root` is still the same directory. It stays open, so that no other file gets its inode.
+    anchor: (fs::File, Arc<Place>),
+    lasting: Arc<Places>,
 }
 
 impl RealDisk {
     pub fn new(root: &Path) -> io::Result<Self> {
         make_directories(root, 0o777)?;
-        let root = root.canonicalize()?;
+        Self::anchored(root, ".")
+    }
+
+    /// A directory that has the file `anchor`. Nothing is made or replaced in it while that is gone.
+    pub fn anchored(root: &Path, anchor: &str) -> io::Result<Self> {
+        let (anchor, root) = (std::path::absolute(root.join(anchor))?, root.canonicalize()?);
         sync_name(&root)?;
-        Ok(Self { root })
+        let lasting = Arc::<Places>::default();
+        Ok(Self { root, anchor: lasting.open(&anchor, || fs::File::open(&anchor))?, lasting })
+    }
+
+    fn check_anchor(&self) -> io::Result<()> {
+        self.anchor.1.check()
+    }
+
+    fn open_or_create(&self, name: &str) -> io::Result<fs::File> {
+        fs::File::options().read(true).write(true).create(true).truncate(false).open(self.prepare(name)?)
+    }
+
+    fn wrap(&self, name: &str, file: fs::File, lasting: Option<(Arc<Place>, Arc<Places>)>) -> Arc<dyn File> {
+        let directories = self.directories(&self.root.join(name));
+        Arc::new(RealFile(Arc::new(OpenFile { file, lasting, directories, named: AtomicBool::new(false) })))
     }
 
     fn prepare(&self, name: &str) -> io::Result<PathBuf> {
+        self.check_anchor()?;
         let path = self.root.join(name);
         fs::create_dir_all(path.parent().unwrap_or(&self.root))?;
         Ok(path)
@@ -73,10 +97,16 @@ fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 
 impl Disk for RealDisk {
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        let path = self.prepare(name)?;
-        let file = fs::File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
-        let open = OpenFile { file, directories: self.directories(&path), named: AtomicBool::new(false) };
-        Ok(Arc::new(RealFile(Arc::new(open))))
+        Ok(self.wrap(name, self.open_or_create(name)?, None))
+    }
+
+    fn open_lasting(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let (file, place) = self.lasting.open(&self.root.join(name), || self.open_or_create(name))?;
+        Ok(self.wrap(name, file, Some((place, self.lasting.clone()))))
+    }
+
+    fn check_lasting(&self) -> io::Result<()> {
+        self.lasting.check()
     }
 
     fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
@@ -90,7 +120,8 @@ impl Disk for RealDisk {
         file.write_all(bytes)?;
         file.sync_all()?;
         fs::rename(draft, &path)?;
-        sync_directories(&self.directories(&path))
+        sync_directories(&self.directories(&path))?;
+        self.check_anchor()
     }
 
     fn list(&self, directory: &str) -> io::Result<Vec<String>> {
@@ -102,6 +133,7 @@ impl Disk for RealDisk {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
+        self.check_anchor()?;
         let path = self.root.join(name);
         unless_missing(if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }).map(drop)
     }
@@ -109,6 +141,8 @@ impl Disk for RealDisk {
 
 struct OpenFile {
     file: fs::File,
+    /// If it was opened as lasting, its own place and the others.
+    lasting: Option<(Arc<Place>, Arc<Places>)>,
     directories: Vec<PathBuf>,
     /// Whether the directories that lead to it have been synced.
     named: AtomicBool,
@@ -154,13 +188,19 @@ impl File for RealFile {
     fn sync_after(&self, writes: Writes) -> BoxFuture<'static, io::Result<()>> {
         let open = self.0.clone();
         Box::pin(blocking(move || {
+            // Writes past the end of a file that was cut short would hide that.
+            if let Some((place, others)) = &open.lasting {
+                place.check_open(&open.file).and_then(|()| others.check_none_is_gone())?;
+            }
             writes()?;
             open.file.sync_data()?;
-            if !open.named.load(Ordering::Acquire) {
-                sync_directories(&open.directories)?;
+            // A file whose directory is gone has no name to keep.
+            if !open.named.load(Ordering::Acquire)
+                && unless_missing(sync_directories(&open.directories))?.is_some()
+            {
                 open.named.store(true, Ordering::Release);
             }
-            Ok(())
+            open.lasting.as_ref().map_or(Ok(()), |(place, _)| place.check())
         }))
     }
 }

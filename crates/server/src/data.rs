@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::files;
 
-const OWNER: &str = "owner.toml";
+pub const OWNER: &str = "owner.toml";
 /// A process that is ending may close thousands of connections before it lets go of the directory.
 const LOCK_WAIT: Duration = Duration::from_secs(2);
 

@@ -10,6 +10,7 @@ mod listener;
 mod memory;
 mod monitor;
 mod process;
+mod saved;
 mod server;
 pub mod testing;
 

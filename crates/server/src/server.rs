@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::config::{LAYOUT, SECRETS, Secrets};
 use crate::gauges::Gauges;
-use crate::{Config, data, files, listener, memory, monitor, node_named};
+use crate::{Config, data, files, listener, memory, monitor, node_named, saved};
 
 /// How long to wait for a killed process to let go of its directory and ports.
 const HANDOVER: Duration = Duration::from_secs(2);
@@ -60,6 +60,7 @@ impl Server {
         let limit = config.memory_mib.map_or(limit, |mib| limit.min(u64::from(mib) << 20));
         let (cache_bytes, work_bytes) = config.memory_shares(limit, &layout.layout, id);
         let tuning = Tuning { cores, cache_bytes, work_bytes: work_bytes as usize, ..Tuning::default() };
+        let once_saved = saved::read(&config.folder, &layout.layout)?;
         let node = Node::start(ogv_node::Config {
             id,
             layout,
@@ -69,7 +70,8 @@ impl Server {
                 .transpose()
                 .context("the grant in secrets.toml is damaged")?
                 .map(Into::into),
-            disk: Arc::new(RealDisk::new(&config.data)?),
+            disk: Arc::new(RealDisk::anchored(&config.data, data::OWNER)?),
+            once_saved: once_saved.clone(),
             network: if config.local { Arc::new(faults.clone()) } else { tls },
             seed: rand::random(),
             tuning,
@@ -82,6 +84,7 @@ impl Server {
         let api = ogv_http::Api::new(node.clone(), id, identity.pin()?)?;
         tasks.spawn(listener::serve(listener, Acceptor::new(&identity)?, node.clone(), api));
         tasks.spawn(keep_layout(node.clone(), config.folder.join(LAYOUT), version));
+        tasks.spawn(saved::keep(node.clone(), config.folder.clone(), once_saved));
         tasks.spawn(memory::keep_within(limit as usize, node.budget()));
         let mut monitor = None;
         if let Some(address) = &config.monitor {

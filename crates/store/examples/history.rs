@@ -41,7 +41,14 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let node = ("a".into(), "a".into(), String::new());
     let layout = Arc::new(Layout::plan(ClusterId(1), Bytes::new(), Placement::Global, [node]));
     let began = Instant::now();
-    let store = Store::start(Config { me, layout, disk, peers: Arc::new(Alone), seed: rng.r#gen() })?;
+    let store = Store::start(Config {
+        me,
+        layout,
+        disk,
+        peers: Arc::new(Alone),
+        seed: rng.r#gen(),
+        once_saved: Default::default(),
+    })?;
     while store.health() != Health::Ready {
         tokio::time::sleep(Duration::from_millis(1)).await;
     }

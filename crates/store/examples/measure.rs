@@ -98,7 +98,17 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let start = |me: NodeId, disk: &str| {
         let disk = Arc::new(RealDisk::new(&directory.path().join(disk))?);
         let peers = Arc::new(Wire { from: me, round_trips });
-        Store::start_tuned(Config { me, layout: layout.clone(), disk, peers, seed: rand::random() }, tuning)
+        Store::start_tuned(
+            Config {
+                me,
+                layout: layout.clone(),
+                disk,
+                peers,
+                seed: rand::random(),
+                once_saved: Default::default(),
+            },
+            tuning,
+        )
     };
     {
         let mut stores = STORES.write();

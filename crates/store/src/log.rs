@@ -51,7 +51,7 @@ pub async fn by_size<T: Send + 'static>(bytes: usize, work: impl FnOnce() -> T +
 
 impl Log {
     pub fn open(disk: &Arc<dyn Disk>, stream: StreamId) -> Result<Arc<Self>> {
-        let records = disk.open(&format!("{DIRECTORY}/{stream:?}.log"))?;
+        let records = disk.open_lasting(&format!("{DIRECTORY}/{stream:?}.log"))?;
         let (index, saved, index_unsynced, writing, padded) = Default::default();
         Ok(Arc::new(Self {
             stream,

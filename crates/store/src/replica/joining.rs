@@ -107,6 +107,30 @@ impl Replica {
             && !(copies().all(Link::is_caught_up_with) || is_new() || self.has_all_of_a_ready_blank_seat())
     }
 
+    /// Takes in that the group has saved `pack`.
+    pub fn expect(&mut self, pack: Option<Position>) {
+        pack.into_iter().for_each(|pack| self.settle(pack.stream, pack.number));
+        self.expected = pack.map(|pack| (pack, self.now));
+    }
+
+    /// Whether the disk lacks the pack that it was [told of](Replica::expect), as one that is empty or not mounted does.
+    pub(super) fn lacks_expected(&self) -> bool {
+        self.expected.is_some_and(|(pack, _)| self.lacks(&pack))
+    }
+
+    /// Then it serves only once that pack counts as lost, which raises an alarm and lets an admin give it up.
+    fn awaits_expected(&self) -> bool {
+        self.lacks_expected() && !self.lost().any(|lost| self.expected.is_some_and(|(pack, _)| pack == lost))
+    }
+
+    /// Whether it has waited so `long` for that pack, and no holder offers it.
+    pub fn has_missed_all(&self, long: Duration, now: Duration) -> bool {
+        let is_offered =
+            |pack: Position| self.links.iter().any(|link| link.holds(pack.stream) >= pack.number);
+        self.awaits_expected()
+            && self.expected.is_some_and(|(pack, since)| since + long < now && !is_offered(pack))
+    }
+
     /// For a group that was opened while this node served, and so has had no packs before.
     pub fn note_new_group(&mut self) {
         if self.is_seated() {
@@ -218,7 +242,8 @@ impl Replica {
         {
             self.standing.unconfirmed.pop();
         }
-        if self.standing.voting && self.standing.unconfirmed.is_empty() && !self.awaits_copies() {
+        let awaits_others = self.awaits_copies() || self.awaits_expected();
+        if self.standing.voting && self.standing.unconfirmed.is_empty() && !awaits_others {
             if self.standing.complete {
                 self.end_blankness();
             }
@@ -226,6 +251,6 @@ impl Replica {
                 (self.standing.serving, self.standing.ready) = (true, self.standing.complete);
             }
         }
-        self.standing.held_up |= self.is_held_up() && !self.awaits_copies();
+        self.standing.held_up |= self.is_held_up() && !self.awaits_copies() && !self.awaits_expected();
     }
 }

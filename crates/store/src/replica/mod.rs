@@ -140,6 +140,8 @@ pub struct Replica {
     /// A blank copy has had nothing, so it needs that of another holder too.
     is_assured: bool,
     is_retired: bool,
+    /// A pack that was saved before this start, whatever the disks say, and when this start was.
+    expected: Option<(Position, Duration)>,
     /// See [`Word::Closed`].
     is_closed: bool,
     /// All that the group had saved when it was found to be closed, perhaps before this start.
@@ -193,6 +195,7 @@ impl Replica {
             awaits_catalog: false,
             is_assured: group.copies.is_empty() || me >= group.seats.len() && !incarnations.is_empty(),
             is_retired: false,
+            expected: None,
             is_closed: false,
             closed_at: None,
             incarnations,

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::{Notify, Semaphore, oneshot};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::catalog::{Catalog, Kept};
 use crate::labels::Labels;
@@ -72,6 +72,8 @@ struct State {
     /// By group. See [`Layout::awaited_holders`].
     abroad: Vec<Vec<NodeId>>,
     random: u64,
+    /// See [`Config::once_saved`].
+    once_saved: Cut,
     /// What is on the disk and belongs to no replica. `None` until the logs have been recovered.
     unclaimed: Option<Catalog>,
     /// By group.
@@ -99,6 +101,10 @@ pub struct Currency {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Trouble {
     Start,
+    /// Files are no longer where the next start would look for them.
+    Gone,
+    /// See [`Replica::has_missed_all`].
+    Empty,
     Catalog,
     Write(StreamId),
     /// The pack that cannot be read.
@@ -136,6 +142,20 @@ impl State {
         self.layout.losses().any(|first| first.stream == pack.stream && first.number <= pack.number)
     }
 
+    /// A saved pack of each group that has one, and whether all have. Those of `kept` stay unless they are given up.
+    fn proof_of_saving(&self, kept: &Cut) -> (Cut, bool) {
+        let firsts = || kept.iter().chain(self.frontier.iter()).map(|it| Position { number: 1, ..it });
+        let of_group = |&group: &u16| {
+            firsts()
+                .find(|&it| self.layout.group_of(it.stream) == Some(group.into()) && !self.is_given_up(it))
+        };
+        let found = Vec::from_iter(self.replicas.keys().map(of_group));
+        match self.unclaimed {
+            Some(_) => (found.iter().flatten().copied().collect(), found.iter().all(Option::is_some)),
+            None => (kept.clone(), false),
+        }
+    }
+
     fn kept(&self, stream: StreamId) -> Kept {
         self.replica_of(stream).and_then(|(_, replica)| replica.kept(stream)).unwrap_or_default()
     }
@@ -158,7 +178,7 @@ impl Store {
     }
 
     pub fn start_tuned(config: Config, tuning: Tuning) -> Result<Arc<Store>> {
-        let Config { me, layout, disk, peers, seed } = config;
+        let Config { me, layout, disk, peers, seed, once_saved } = config;
         let catalog = Catalog::read(&*disk)?;
         let mut rng = StdRng::seed_from_u64(seed);
         let stream = StreamId::new(me, rng.r#gen());
@@ -166,6 +186,7 @@ impl Store {
             abroad: layout.awaited_holders(),
             layout,
             random: rng.r#gen(),
+            once_saved,
             unclaimed: None,
             replicas: BTreeMap::new(),
             frontier: Cut::default(),
@@ -260,7 +281,9 @@ impl Store {
 
     /// Gives each group that the layout has this node hold a replica, once the logs have been recovered.
     fn join_groups(&self, state: &mut State) {
-        let State { layout, replicas, random, unclaimed: Some(catalog), .. } = state else { return };
+        let State { layout, replicas, random, once_saved, unclaimed: Some(catalog), .. } = state else {
+            return;
+        };
         let held =
             (0..).zip(&layout.groups).filter(|(_, it)| it.holders().any(|id| id == self.stream.writer()));
         for (index, group) in held {
@@ -280,6 +303,9 @@ impl Store {
                     };
                     let mut replica = Replica::new(self.started.elapsed(), start);
                     replica.recall_closing(catalog.closed.remove(&index));
+                    replica.expect(
+                        once_saved.iter().find(|it| layout.group_of(it.stream) == Some(index.into())),
+                    );
                     if self.has_been_current.load(Ordering::SeqCst) {
                         replica.note_new_group();
                     }
@@ -433,7 +459,9 @@ impl Store {
     /// Whether a new pack may be sealed now, or must wait. An error says why it could not be saved.
     pub fn may_seal(&self) -> Result<bool> {
         let state = self.state.lock();
-        if let Some(cause) = state.alarms.get(&Trouble::Write(self.stream)) {
+        if let Some(cause) =
+            [Trouble::Gone, Trouble::Write(self.stream)].iter().find_map(|it| state.alarms.get(it))
+        {
             fail!(Unavailable, "this node takes no writes, as {cause}");
         }
         let ((group, replica), now) = (state.seat()?, self.started.elapsed());
@@ -542,6 +570,19 @@ impl Store {
         self.state.lock().frontier.clone()
     }
 
+    /// Waits until `kept` is out of date as the next start's [`Config::once_saved`], and gives what should replace it.
+    pub async fn next_proof_of_saving(&self, kept: &Cut) -> Cut {
+        loop {
+            let changed = self.changed.notified();
+            let (proof, has_all) = self.state.lock().proof_of_saving(kept);
+            if proof != *kept {
+                return proof;
+            }
+            // A new layout can give a pack up, or bring a group.
+            if has_all { sleep(PATIENCE).await } else { _ = timeout(PATIENCE, changed).await }
+        }
+    }
+
     /// The frontier, and how current it is with each group that this node holds.
     pub fn news(&self) -> (Cut, Vec<Currency>) {
         let (mut state, now) = (self.state.lock(), self.started.elapsed());
@@ -593,10 +634,13 @@ impl Store {
         let Err(cause) = outcome else { return drop(alarms.remove(&trouble)) };
         let alarm = match trouble {
             Trouble::Start => format!("the pack logs cannot be opened: {cause}; fix or replace the disk"),
+            Trouble::Gone => {
+                format!("{cause}, so it saves nothing; put that back, or take a backup and restart the node")
+            }
             Trouble::Catalog | Trouble::Write(_) => {
                 format!("packs cannot be written: {cause}; free space, or replace the disk")
             }
-            Trouble::Damage(_) => cause.to_string(),
+            Trouble::Empty | Trouble::Damage(_) => cause.to_string(),
         };
         if !alarms.contains_key(&trouble) {
             tracing::error!("{alarm}");

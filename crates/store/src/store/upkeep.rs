@@ -4,11 +4,11 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use ogv_core::{Cut, Position, Result, StreamId};
+use ogv_core::{Cut, Position, Result, StreamId, fail};
 use ogv_disk::blocking;
 use tokio::time::{sleep, timeout};
 
-use super::{OpenLog, Store, Trouble, count};
+use super::{MAJORITY_ALARM, OpenLog, Store, Trouble, count};
 use crate::catalog::Catalog;
 use crate::log::Log;
 use crate::record::Mark;
@@ -49,6 +49,9 @@ async fn keep_catalog(store: Weak<Store>) {
     {
         timeout(period, due.notified()).await.ok();
         let Some(store) = store.upgrade() else { return };
+        let disk = store.disk.clone();
+        store.watch(Trouble::Gone, &blocking(move || Ok(disk.check_lasting()?)).await);
+        store.watch(Trouble::Empty, &store.check_not_empty());
         let catalog = store.catalog();
         if catalog != written {
             store.uncache(&catalog).await;
@@ -128,6 +131,22 @@ impl Store {
             state.replicas.keys().copied().collect()
         };
         groups.into_iter().for_each(|group| self.step(group, Input::Tick));
+    }
+
+    fn check_not_empty(&self) -> Result<()> {
+        if self
+            .state
+            .lock()
+            .replicas
+            .values()
+            .any(|it| it.has_missed_all(MAJORITY_ALARM, self.started.elapsed()))
+        {
+            fail!(
+                Unavailable, "this node's replica group has saved packs before, and no holder within reach has them";
+                "mount the disks that have them and restart, or start the other holders"
+            );
+        }
+        Ok(())
     }
 
     fn saved_on_disk(&self) -> Cut {

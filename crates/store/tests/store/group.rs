@@ -138,7 +138,14 @@ impl Group {
         let (disk, seed) = (self.disks[usize::from(node)].clone(), self.wires.lock().rng.r#gen());
         disk.set_faults(DiskFaults { slowest_sync: Duration::from_millis(4), ..DiskFaults::default() });
         let peers = Arc::new(Wire { from: node, process: seed, wires: self.wires.clone() });
-        Config { me: NodeId(node), layout: self.layout.clone(), disk: Arc::new(disk), peers, seed }
+        Config {
+            me: NodeId(node),
+            layout: self.layout.clone(),
+            disk: Arc::new(disk),
+            peers,
+            seed,
+            once_saved: Default::default(),
+        }
     }
 
     pub fn start(&mut self, node: u16) {

@@ -90,6 +90,9 @@ fn a_repository_works_in_a_directory_whose_parent_cannot_be_listed() {
         let admin = client(&ogv.with("OGV_URL", server.url()));
         wait(admin.land(creating("f", "kept\n"), "")).unwrap();
         assert_eq!(wait(admin.cat("f")).unwrap(), "kept\n");
+        // Only a folder that has never seen anything saved starts afresh on other data.
+        let note = parent.join("repo/nodes/main/saved.toml");
+        eventually("the node has made its note", || fs::remove_file(&note).ok());
     }
     chmod(&parent, 0o700);
 }

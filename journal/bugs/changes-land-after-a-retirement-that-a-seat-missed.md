@@ -2,7 +2,7 @@
 
 Area: The feed and the layout
 
-**Found by** reading [the fix for retired groups](changes-land-while-a-retired-group-has-no-majority.md). There are two cases, and the second is still open.
+**Found by** reading [the fix for retired groups](changes-land-while-a-retired-group-has-no-majority.md). There are two cases, and the second is a limit.
 
 ## After all its holders have restarted
 
@@ -24,6 +24,6 @@ If those two are cut off from the rest, they are a majority that knows of no ret
 
 To rule it out, a restarted seat would have to hear from all its group, or from other groups, before it votes. Then any group could stop writing after a restart while one seat is down, which is far more common than this case.
 
-The way on is to start either seat, on an empty disk if need be. Once all three have run together, the group is closed for good.
+So `cluster retire` names the seat that is down. The way on is to start both seats, on an empty disk if need be. Once all three have run together, the group is closed for good.
 
 **Test.** `checks/bugs/tests/feed/changes-land-after-a-retirement-that-a-seat-missed.py`.

@@ -13,7 +13,7 @@ Area: Watches and history
 **Cost.** A round trip to each region.
 
 **What is left.** An older pack that is not acknowledged yet, or whose region is cut off, still joins that cut later. A token or a tag never changes.
-`watches/read-at-an-operation-gains-no-stalled-pack.py` shows it.
+`watches/read-at-an-operation-gains-no-stalled-pack.py` checks that each answer has a token which gives its tree for good.
 
 No fix keeps the other promises. Both sides of a `regional` partition land an operation, and read at it. After the heal the log lists one of the two first, and the state at the second must have all that is listed before it.
 So that state has grown. To read only what an operation rests on would be stable, but the trees along the log would then lose work and get it back, which misleads `bisect`.

@@ -22,6 +22,21 @@ fn is_work_after(op: &Summary, time: u64) -> bool {
     op.listed.time > time && matches!(op.kind, OpKind::Edits | OpKind::Decision | OpKind::Publish)
 }
 
+/// The nodes' clocks may have passed `time`, been set back, and come to it again. Nothing tells which of the two was right.
+/// `packs` are those of `newest` that the first would give.
+fn check_came_once(newest: &[Summary], packs: &[Position], time: u64) -> Result<()> {
+    let is_of_second = |op: &&Summary| {
+        op.vouched.is_none() && (1..=time).contains(&op.listed.set_back) && !packs.contains(&op.position)
+    };
+    match newest.iter().find(is_of_second) {
+        Some(op) => fail!(
+            Ambiguous, "that time came twice, as the cluster's clocks were set back";
+            "give an operation or a token; by the clocks since, the last operation before that time was {}", op.id.short()
+        ),
+        None => Ok(()),
+    }
+}
+
 /// The stamp of a time with its zone, or of an age at `now`.
 pub(crate) fn stamp_of(text: &str, now: u64) -> Result<u64> {
     let time = text.parse::<Timestamp>().or_else(|_| {
@@ -67,7 +82,10 @@ impl Snapshot {
                     let later =
                         self.first_after(time.saturating_add(IN_FLIGHT), |op| op.vouched.is_none()).await?;
                     let native = newest.iter().filter(|op| op.vouched.is_none()).map(|op| op.position);
-                    self.without(&later, &Vec::from_iter(BTreeSet::from_iter(native.chain([last])))).await?
+                    let packs = self
+                        .without(&later, &Vec::from_iter(BTreeSet::from_iter(native.chain([last]))))
+                        .await?;
+                    check_came_once(&newest, &packs, time).map(|()| packs)?
                 }
             };
         }

@@ -1,20 +1,35 @@
 """A seat of group 1 is killed, and the group is then retired. Later a second of its three seats is killed.
-Wrong: no change to several files lands. Right: it lands, as the group saves nothing more. `CONTROL=1` leaves the second seat running."""
-
-# Known issue: A retired group still needs its majority, if a seat has been down since before it was retired. Without that, no change to several files lands. Start or replace a seat. [crash or hang]
+The third cannot rule out that those two are saving packs, so a change to several files must wait.
+Wrong: the retirement does not say so, or the change fails for good, or an edit of one file fails, or the group needs its majority
+for ever. Right: once its seats have run together, changes land without them. `CONTROL=1` leaves the second seat running."""
 
 from storelab import *
 
 c = Cluster(2)
-c.client("ada", "east-2").land(ogv.create("a", "a\n"), ogv.create("b", "b\n"), message="Start")
+c.client("ada", "east-2").land(*(ogv.create(it, "old\n") for it in "abcde"), message="Start")
 let_seats_meet()
 c.kill("north-2")
-cli("cluster", "retire", c.dir, "--group", "1", "--timeout", "60")
+retired = execute("cluster", "retire", c.dir, "--group", "1", "--timeout", "60")
+retired.returncode and unset(retired.stderr)
+"north-2 is down" in retired.stderr or verdict(False, "the retirement says only", retired.stdout, retired.stderr)
 time.sleep(1.5)  # Its seats report to each other five times a second.
+
+
+def failure_of(paths, timeout):
+    try:
+        ada = c.client("ada", timeout=timeout)
+        ada.land(*(ada.read(it).write("new\n") for it in paths), message="Edit")
+    except ogv.Error as error:
+        return error
+
+
 CONTROL or c.kill("west-2")
-try:
-    ada = c.client("ada", timeout=8)
-    ada.land(ada.read("a").write("A\n"), ada.read("b").write("B\n"), message="Both")
-except ogv.Error as error:
-    verdict(False, error)
-verdict(ada.read("b").text == "B\n")
+error = failure_of("ab", 8)
+(not error or (error.retryable and not CONTROL)) or verdict(False, error)
+(error := failure_of("c", 30)) and verdict(False, "an edit of one file:", error)
+c.start(*["north-2"] + ["west-2"] * (not CONTROL))
+c.wait_ready() or unset("the seats did not come back")
+time.sleep(1.5)
+c.kill("north-2", "west-2")
+error = failure_of("de", 30)
+verdict(not error and c.client("ada").read("e").text == "new\n", error)

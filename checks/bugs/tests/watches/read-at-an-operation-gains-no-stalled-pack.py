@@ -1,14 +1,11 @@
-"""One operation names one tree.
+"""A read at an operation says which cut it has read, and that cut never changes.
 
 West-1 seals Bob's file just as it is cut off, so that is not saved. Ada lands a file in the east, and lists the tree at her
-operation. The partition heals, Bob's pack is saved, and she lists that tree again.
+operation. The partition heals, and Bob's pack is saved. It is older than hers, so the state at her operation may gain it.
 
-Wrong: only the second list has Bob's file, though the first was complete.
-Right: they are equal.
+Wrong: the first read's token gives another tree, or two trees have one token, or the second lacks something.
 CONTROL=1 has no partition.
 """
-
-# Known issue: A read at an operation or a time can later gain older work that was stalled or cut off. Read at a token or a tag to be exact. [wrong answer]
 
 from storelab import *
 
@@ -20,7 +17,18 @@ for other in () if CONTROL else ("east-1", "north-1"):
 bob("operations", post)
 op = ada.land(ogv.create("ada", "text\n"), message="add").op
 paths = lambda at: {it.path for it in ada.at(at).ls()}
-first = paths(op)
+
+
+def reads():
+    """By Python, HTTP and the command line: the token, and the paths."""
+    exact, web, shell = ada.at(op), Http(c, "ada", "east-1")("list", at=op), cli("ls", "--at", op, "--url", c.url())
+    listed = [(it["token"], {file["path"] for file in it.get("items", it.get("files"))}) for it in (web, shell)]
+    return [(exact.token, {it.path for it in exact.ls()}), *listed]
+
+
+first = reads()
 c.wires.blocked.clear()
 until(lambda: "bob" in paths(ada.latest()), 30) or unset("Bob's file was not sealed")
-verdict(first == paths(op), first, paths(op))
+second = reads()
+is_exact = all(paths(token) == files for token, files in first + second)
+verdict(is_exact and all({"ada"} <= one[1] <= two[1] for one, two in zip(first, second, strict=True)), first, second)

@@ -211,7 +211,17 @@ pub async fn retire(args: Retire, cx: &Context) -> Result<()> {
     })
     .await?;
     let opened = Vec::from_iter(before..layout.layout.groups.len());
-    cx.print(&json!({"layout_version": layout.layout.version, "opened": opened}), |out| {
+    let is_down =
+        |id: &&NodeId| statuses.iter().any(|it| it.node == **id && it.health == Health::Unreachable);
+    let down = layout.layout.groups[args.group].seats.iter().filter(is_down);
+    let down = Vec::from_iter(down.map(|&id| &layout.layout.node(id).name));
+    for name in &down {
+        output::warn(&format!(
+            "{name} is down; until all seats of group {} have run together, changes to several files need most of them",
+            args.group
+        ));
+    }
+    cx.print(&json!({"layout_version": layout.layout.version, "opened": opened, "down": down}), |out| {
         writeln!(out, "Group {} takes no more writes. Keep its nodes running.", args.group)?;
         for group in &opened {
             writeln!(

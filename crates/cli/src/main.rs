@@ -91,13 +91,16 @@ fn main() -> ExitCode {
         huge_pages.restore();
     }
     let runtime = startup::runtime(command.network_threads()).map_err(Into::into);
-    let outcome = runtime.and_then(|runtime| runtime.block_on(command.run(&context)));
+    let mut outcome = runtime.and_then(|runtime| runtime.block_on(command.run(&context)));
     // A command may have failed for a token that was mistyped, which no later one must wait for.
     if outcome.as_ref().err().is_none_or(|failure| failure.is::<failure::Held>()) {
         context.remember_token();
     }
-    if context.connected().is_some_and(|client| !client.is_complete()) {
+    if let Some(client) = context.connected().filter(|client| !client.is_complete()) {
         output::warn(ogv_client::INCOMPLETE);
+        if let Some(error) = outcome.as_mut().err().and_then(|it| it.downcast_mut::<ogv_core::Error>()) {
+            *error = client.live().doubting(error.clone());
+        }
     }
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

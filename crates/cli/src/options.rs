@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, bail};
-use ogv_client::Client;
+use ogv_client::{Client, MAIN};
 use ogv_core::{Code, Token};
 
 use crate::context::Context;
@@ -86,6 +86,11 @@ pub struct TreeArgs {
     pub on: BranchArgs,
     #[command(flatten)]
     pub cut: ReadArgs,
+}
+
+/// The other end of a comparison. A tag gives its own tree there, whichever branch has been named.
+pub async fn from_cut(client: &Client, text: &str) -> Result<Client> {
+    at_cut(&client.following(client.branch_name().unwrap_or(MAIN))?, text).await
 }
 
 /// As `Client::at_named`, which also takes a time in the user's zone, an age, or `now`.

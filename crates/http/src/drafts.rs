@@ -265,7 +265,7 @@ impl Wish {
         }
         let mut plan = self.plan(&client, given).await?;
         if let Some(Unchanged { since, paths }) = condition {
-            let since = Box::pin(client.at_named(&since)).await?.token();
+            let since = Box::pin(client.at_own_tree_of(&since)).await?.token();
             let paths = paths.into_iter().map(|it| it.into_bytes().map(RepoPath)).collect::<Result<_>>()?;
             client.require_unchanged(&mut plan, &since, client.without_patterns(&since, paths).await?)?;
         }

@@ -146,7 +146,7 @@ pub async fn watch(
     Params(scope): Params<Scope>,
     Params(whose): Params<Whose>,
 ) -> Answer<Update> {
-    let since = client.at_named(&since).await?.token();
+    let since = client.at_own_tree_of(&since).await?.token();
     client.observe(&since)?;
     let ((now, mut within), author) =
         (scope.find_since(&client, &since).await?, whose.author(&client).await?);

@@ -111,7 +111,7 @@ impl<S: Sync> FromRequestParts<S> for Caller {
             client.observe(&after.parse()?)?;
         }
         Ok(Self(match at {
-            Some(at) => Box::pin(client.at_named(&at)).await?,
+            Some(at) => client.at_named(&at).await.map_err(|error| client.doubting(error))?,
             None => client,
         }))
     }

@@ -70,7 +70,7 @@ impl Agent {
     pub async fn wait_for_news(&self, asked: args::Wait) -> Result<String> {
         let client = &self.latest().await?;
         let since = match &asked.after {
-            Some(token) => client.at_named(token).await?.token(),
+            Some(token) => client.at_own_tree_of(token).await?.token(),
             None => self.memory().await.heard.get_or_insert_with(|| client.token()).clone(),
         };
         if let mut memory = self.memory().await

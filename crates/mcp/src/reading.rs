@@ -77,7 +77,7 @@ impl Agent {
         let asked = args::Lines { path: named, start, end };
         if let Some(at) = at {
             // What is past gives no version, as a change against it would only be held.
-            let view = self.latest().await?.at_named(&at).await?.read_path(path(&asked.path)).await?;
+            let view = self.latest().await?.at_own_tree_of(&at).await?.read_path(path(&asked.path)).await?;
             let (page, shown, _) = fill(&view, asked.range()?);
             return Ok(asked.frame(&view, shown, &page, None));
         }

@@ -76,7 +76,7 @@ impl Agent {
         let from = asked.after.as_deref().map_or(Ok(SearchCursor::default()), str::parse)?;
         let mut client = self.latest().await?;
         if let Some(at) = &asked.at {
-            client = client.at_named(at).await?;
+            client = client.at_own_tree_of(at).await?;
         }
         let found = client.search(&searching, from, MOST_MATCHES, PATIENCE).await?;
         let (shown, next) = fill(&found);

@@ -22,11 +22,11 @@ type Answer = Result<String, String>;
 
 impl Agent {
     fn answer(&self, result: Result<String>) -> Answer {
-        let noted = |text| match self.clients.get().is_none_or(|(_, client)| client.is_complete()) {
-            true => text,
-            false => format!("[incomplete: {INCOMPLETE}]\n{text}"),
+        let Some((_, client)) = self.clients.get().filter(|(_, client)| !client.is_complete()) else {
+            return in_words(result);
         };
-        in_words(result).map(noted).map_err(noted)
+        let noted = |text| format!("[incomplete: {INCOMPLETE}]\n{text}");
+        in_words(result.map_err(|error| client.doubting(error))).map(noted).map_err(noted)
     }
 }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::TryFutureExt;
 use futures::{StreamExt, TryStreamExt};
 use ogv_client::{Choice, Difference, Grain, Home, Listing, Options, Plan, Search, Undo, Watching, read_key};
 use ogv_core::api::{BranchFilter, Content, Searching};
@@ -78,7 +79,8 @@ impl Client {
         work: impl FnOnce(ogv_client::Client) -> F,
         finish: impl FnOnce(Python<'_>, T) -> PyResult<Py<PyAny>> + Send + 'static,
     ) -> Job {
-        self.runtime.job(work(self.client.clone()), finish)
+        let (client, work) = (self.client.clone(), work(self.client.clone()));
+        self.runtime.job(work.or_else(async move |error| Err(client.doubting_anew(error).await)), finish)
     }
 
     /// For records that fetch more later.
@@ -234,7 +236,7 @@ impl Client {
             let new = if let Some(until) = until { client.at_named(&until).await? } else { client.clone() };
             let differences = match since {
                 Some(since) => {
-                    new.differences_from(&*client.at_named(&since).await?, Place::scope(path)).await?
+                    new.differences_from(&*client.at_own_tree_of(&since).await?, Place::scope(path)).await?
                 }
                 None => new.branch_differences(Place::scope(path)).await?,
             };
@@ -444,7 +446,7 @@ impl Client {
             }
             let mut plan = plan.await?;
             if let Some(since) = if_unchanged {
-                let since = client.at_named(&since).await?.token();
+                let since = client.at_own_tree_of(&since).await?.token();
                 let paths = client
                     .without_patterns(&since, within.into_iter().flatten().map(|it| it.0).collect())
                     .await?;
@@ -674,7 +676,7 @@ impl Client {
             Watching { scope: Place::scope(path), author: mine.then_some(self.client.signer().author) };
         let (timeout, held) = (seconds(timeout)?, self.held(py)?);
         let work = async move |client: ogv_client::Client| {
-            client.update_within(client.at_named(&since).await?.token(), &watching, timeout).await
+            client.update_within(client.at_own_tree_of(&since).await?.token(), &watching, timeout).await
         };
         Ok(self
             .job(work, move |py, update| update.map_or(Ok(py.None()), |it| records::update(py, &held, it))))

@@ -34,7 +34,7 @@ impl IntoResponse for Failure {
             _ if code.retryable() => StatusCode::SERVICE_UNAVAILABLE,
             _ => StatusCode::BAD_REQUEST,
         };
-        (status, Json(json!({"code": code, "message": message}))).into_response()
+        (status, axum::Extension(self.0), Json(json!({"code": code, "message": message}))).into_response()
     }
 }
 

@@ -6,9 +6,9 @@ import { author, count, number, opLink, time, to } from "./words.js";
 
 const row = ({ name, op, stamp, who }) =>
   h("tr",
-    h("td", h("a.link", { href: to("files", { at: name }) }, h("strong", name))),
+    h("td", h("a.link", { href: to("files", { at: name, branch: null }) }, h("strong", name))),
     h("td", author(who)), h("td.dim", time(stamp)), h("td", opLink(op)),
-    h("td", h("a.link", { href: to("history", { at: name }) }, "History")));
+    h("td", h("a.link", { href: to("history", { at: name, branch: null }) }, "History")));
 
 export async function tags(main, { signal }) {
   try {

@@ -382,7 +382,9 @@ impl View {
     /// The notices of the files in `shards`, for keys whose [shards](Shard::of_key) are among `homes`.
     pub fn notices(&self, from: From, shards: ShardSet, homes: ShardSet) -> Heard {
         let catalog = self.catalog();
-        let is_at_home = |grant| catalog.key_of(grant).is_none_or(|key| homes.contains(Shard::of_key(key)));
+        // A notice whose key this view cannot tell is left for the collector to sort.
+        let is_at_home =
+            |grant| !matches!(catalog.key_of(grant), Ok(Some(key)) if !homes.contains(Shard::of_key(key)));
         self.conflicts.notices.lock().after(from, |notice| {
             shards.contains(Shard::of_file(notice.file))
                 && (homes == ShardSet::ALL || notice.addressees().any(is_at_home))

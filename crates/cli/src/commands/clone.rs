@@ -26,9 +26,9 @@ pub struct Args {
     /// Check out only these directories or files
     #[arg(long, value_name = "PATH", num_args = 1..)]
     only: Vec<PathBuf>,
-    /// Check out this branch
-    #[arg(long, value_name = "NAME", default_value = ogv_client::MAIN)]
-    branch: String,
+    /// Check out this branch [default: main]
+    #[arg(long, value_name = "NAME")]
+    branch: Option<String>,
     #[command(flatten)]
     cut: ReadArgs,
 }
@@ -36,7 +36,9 @@ pub struct Args {
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let scopes = args.only.iter().map(|path| ogv_workdir::from_root(path)).collect::<Result<_, _>>()?;
     let key = cx.key_file()?.map(std::path::absolute).transpose()?;
-    let client = args.cut.aim(cx.connect_to(&args.source).await?.on_branch(&args.branch)?).await?;
+    let client = cx.connect_to(&args.source).await?;
+    let client = args.branch.as_ref().map_or(Ok(client.clone()), |name| client.on_branch(name))?;
+    let client = args.cut.aim(client).await?;
     let home = Home { root: std::path::absolute(&args.dir)?, settings: Settings { url: args.source, key } };
     let is_pinned = args.cut.at.is_some();
     let cloned = ogv_workdir::clone(

@@ -50,7 +50,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             } else {
                 client.at(client.token())
             };
-            between(&*crate::options::at_cut(&client, from).await?, &to, scopes).await?
+            between(&*crate::options::from_cut(&client, from).await?, &to, scopes).await?
         }
         None if on.branch.is_some() => {
             let client = on.aim(cx.connect_latest().await?, cx)?;

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use super::show;
 use crate::context::Context;
 use crate::describe::{self, Who, parse_time};
-use crate::options::{TreeArgs, agents_of, at_cut, label};
+use crate::options::{TreeArgs, agents_of, from_cut, label};
 use crate::output::{Out, Safe, hint, style};
 use crate::session::hint_if_absent;
 
@@ -81,7 +81,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         grep: args.grep,
         ignore_case: args.ignore_case,
         ..match &args.from {
-            Some(from) => client.search_beyond(&*at_cut(client, from).await?).await?,
+            Some(from) => client.search_beyond(&*from_cut(client, from).await?).await?,
             None => Search::default(),
         }
     };

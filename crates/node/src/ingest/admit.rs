@@ -84,8 +84,9 @@ impl Admission {
         live.reach(packs).await.is_ok() && self.under_way.have_ended().await
     }
 
-    async fn bind(&self, live: &LiveView, saved: &Body, at: ogv_core::Position) -> Result<()> {
-        match saved {
+    async fn bind(&self, live: &LiveView, saved: &Signed, at: ogv_core::Position) -> Result<()> {
+        match &saved.op.body {
+            Body::Tag(tag) => self.check_no_rival(live, &tag.name, saved.id).await,
             Body::Protect(rule) if !rule.paths.is_empty() => {
                 let rules = live.view.now().map(|now| live.view.catalog().rules(&now)).unwrap_or_default();
                 if rules.iter().any(|it| rule.repeats_a_part_of(&it.rule)) {
@@ -174,9 +175,9 @@ impl Admission {
         }
         for (signed, outcome) in decoded.iter().zip(&mut outcomes) {
             if let (Ok(signed), Ok(Saved::Acked(ack))) = (signed, &*outcome)
-                && matches!(signed.op.body, Body::Protect(_) | Body::Branch(_))
+                && matches!(signed.op.body, Body::Protect(_) | Body::Branch(_) | Body::Tag(_))
                 && !batch.is_import()
-                && let Err(unbound) = Box::pin(self.bind(live, &signed.op.body, ack.receipt.position)).await
+                && let Err(unbound) = Box::pin(self.bind(live, signed, ack.receipt.position)).await
             {
                 *outcome = Err(unbound);
             }

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use futures::future::{AbortHandle, Abortable, BoxFuture, abortable};
 use futures::stream::{FuturesUnordered, StreamExt};
+use ogv_core::api::Notice;
 use ogv_core::{NodeId, Result, Shard, ShardSet, Token};
 use ogv_view::Snapshot;
 use tokio::time::{Instant, sleep_until};
@@ -231,8 +232,12 @@ impl Collector {
         let was_level = source.is_level && source.place.is_some_and(|(view, _)| view == place.0);
         source.is_level = was_level || is_all;
         for (made_at, is_news, notices) in notices {
-            let catalog = self.live.view.catalog();
-            self.mailbox.deliver(made_at, notices, was_level || is_news, |grant| catalog.key_of(grant));
+            let grants = notices.iter().flat_map(Notice::addressees);
+            let keys =
+                self.live.ask_catalog(|it| grants.map(|grant| Ok((grant, it.key_of(grant)?))).collect());
+            // The view is damaged. Its readers go on from their tokens at another.
+            let Ok::<BTreeMap<_, _>, _>(keys) = keys else { return self.mailbox.close() };
+            self.mailbox.deliver(made_at, notices, was_level || is_news, |grant| keys[&grant]);
         }
         if let Some(mark) = source.mark.take_if(|_| has_passed_mark) {
             for shard in source.shards.iter() {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, try_join};
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::api::{By, COMMIT_LABEL, LogCursor, LogFilter, LogPage, Phrases, Summary, Target};
 use ogv_core::{OpId, Position, RepoPath, Result, Shard, ShardSet, Signed, Token, fail};
@@ -95,8 +95,9 @@ impl Query {
             items.into_iter().zip(found).filter_map(|(item, listed)| Some(Summary { listed, ..item? }));
         let items = Vec::from_iter(items.filter(|item| passes(item, &filter)));
         // A late retry of an operation is stored again, and only its first copy counts.
-        let located = self.locate_all(&Vec::from_iter(items.iter().map(|item| item.id)), token).await?;
-        let mut seen = BTreeSet::new();
+        let ids = Vec::from_iter(items.iter().map(|item| item.id));
+        let (located, mut seen) =
+            try_join(self.locate_all(&ids, token), self.counting_in(&ids, filter.since.as_ref())).await?;
         let firsts = items
             .into_iter()
             .zip(located)
@@ -108,6 +109,16 @@ impl Query {
         items.iter_mut().filter(|_| filter.file.is_some()).for_each(as_edits);
         let next = items.last().filter(|_| is_full).map(|last| last.listed).or(next);
         Ok(LogPage { items, next })
+    }
+
+    /// Those of `ops` that count in the cut `since`. The copy that the log lists may have been saved after another.
+    async fn counting_in(&self, ops: &[OpId], since: Option<&Token>) -> Result<BTreeSet<OpId>> {
+        let Some(since) = since else { return Ok(BTreeSet::new()) };
+        let mut counting = BTreeSet::new();
+        for (op, found) in ops.iter().zip(self.locate(ops, since, true).await) {
+            counting.extend(found?.filter(|at| matches!(at.standing, Standing::Counts(_))).map(|_| *op));
+        }
+        Ok(counting)
     }
 
     /// Fills in the paths of the files, and keeps the operations that change one which is or was within `scope`.

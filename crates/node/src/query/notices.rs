@@ -77,8 +77,8 @@ impl Query {
             Subject::Scope(scope) => (Reader::Scope(scope), ShardSet::ALL),
             Subject::Author(grant) => {
                 let key = || live.view.catalog().key_of(*grant);
-                timeout(GRANT_WAIT, live.until(|_| key().is_some())).await.ok();
-                let Some(key) = live.ask_catalog(|it| Ok(it.key_of(*grant)))? else {
+                timeout(GRANT_WAIT, live.until(|_| key() != Ok(None))).await.ok();
+                let Some(key) = live.ask_catalog(|it| it.key_of(*grant))? else {
                     fail!(Behind, "this node knows no grant {grant}"; "try again");
                 };
                 let reader = if *wants_outlines { Reader::Changes(key) } else { Reader::Key(key) };

@@ -108,16 +108,16 @@ impl Snapshot {
 impl Client {
     /// Reads a branch and lands on it, or with [`MAIN`] the tree itself. Both fail unless the branch is open.
     pub fn on_branch(&self, name: &str) -> Result<Client> {
-        Ok(self.moved_to(Snapshot::on_branch(self, name)?))
+        Ok(self.moved_to(Snapshot::on_branch(self, name)?, true))
     }
 
     /// As [`Client::on_branch`], but while the branch is not open it reads as main does.
     pub fn following(&self, name: &str) -> Result<Client> {
-        Ok(self.moved_to(Snapshot::following(self, name)?))
+        Ok(self.moved_to(Snapshot::following(self, name)?, false))
     }
 
     /// Reads and changes the tree itself again.
     pub fn on_main(&self) -> Client {
-        self.moved_to(Snapshot::on_main(self))
+        self.moved_to(Snapshot::on_main(self), false)
     }
 }

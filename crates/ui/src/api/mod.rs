@@ -15,8 +15,10 @@ mod search;
 use std::sync::Arc;
 
 use axum::Router;
+use axum::extract::State;
 use axum::extract::{DefaultBodyLimit, FromRequestParts};
 use axum::http::request::Parts;
+use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use ogv_client::Client;
 use percent_encoding::percent_decode;
@@ -29,7 +31,7 @@ struct Session {
     pending: decide::Pending,
 }
 
-type Shared = axum::extract::State<Arc<Session>>;
+type Shared = State<Arc<Session>>;
 
 /// The client for a call that reads: on the branch in its `Branch` header, and exactly at the tag or token in `At`.
 struct Aimed(Client);
@@ -49,7 +51,15 @@ impl FromRequestParts<Arc<Session>> for Aimed {
     }
 }
 
+async fn doubting(State(client): State<Client>, mut response: Response) -> Response {
+    match response.extensions_mut().remove() {
+        Some(error) => Failure::from(client.doubting_anew(error).await).into_response(),
+        None => response,
+    }
+}
+
 pub fn router(client: Client) -> Router {
+    let doubts = axum::middleware::map_response_with_state(client.clone(), doubting);
     Router::new()
         .route("/welcome", post(cluster::welcome))
         .route("/status", post(cluster::status))
@@ -73,6 +83,7 @@ pub fn router(client: Client) -> Router {
         .route("/submit", post(branches::submit))
         .route("/pending", post(decide::pending))
         .route("/resend", post(decide::resend))
+        .layer(doubts)
         .layer(DefaultBodyLimit::max(8 << 20))
         .with_state(Arc::new(Session { client, logs: Default::default(), pending: Default::default() }))
 }

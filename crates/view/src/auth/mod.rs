@@ -189,8 +189,9 @@ impl Catalog {
         self.check().map(|()| grants)
     }
 
-    pub fn key_of(&self, id: OpId) -> Option<PublicKey> {
-        self.grants.get(id).map(|granted| granted.grant.key)
+    pub fn key_of(&self, id: OpId) -> Result<Option<PublicKey>> {
+        let key = self.grants.get(id).map(|granted| granted.grant.key);
+        self.check().map(|()| key)
     }
 
     pub fn author(&self, id: OpId) -> Option<Author> {

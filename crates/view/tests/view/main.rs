@@ -291,6 +291,34 @@ async fn a_damaged_log_gives_an_error_and_never_another_tree() {
 }
 
 #[tokio::test]
+async fn a_damaged_table_gives_an_error_and_never_a_grant_without_a_key() {
+    let world = World::new(&mut StdRng::seed_from_u64(2), 0);
+    let grant = |number: u8| {
+        let (key, name) = (SecretKey::from_seed([number; 32]).public(), format!("agent-{number}"));
+        let body = Body::Grant(Grant { key, name, kind: Kind::Agent, admin: false, vouch: false });
+        world::signer(&world.genesis).sign(body, &About::default()).unwrap().signed
+    };
+    let (grants, mut noticed) = (Vec::from_iter((50..250).map(grant)), 0);
+    for seed in 0..40 {
+        let disk = MemoryDisk::new(seed);
+        let view = open(&disk, &world, 0).unwrap();
+        let position = Position { stream: StreamId(1), number: 1 };
+        view.apply(vec![Slice::new(position, Cut::default(), &grants, view.shards())]).unwrap();
+        view.commit().await.unwrap();
+        let disk = disk.after_power_loss();
+        disk.corrupt("half-0/table").unwrap();
+        let Ok(view) = open(&disk, &world, 0) else { continue };
+        for signed in &grants {
+            match view.catalog().key_of(signed.id) {
+                Ok(key) => assert_eq!(key, signed.op.grant().map(|it| it.key)),
+                Err(_) => noticed += 1,
+            }
+        }
+    }
+    assert!(noticed > 0);
+}
+
+#[tokio::test]
 async fn text_from_before_and_after_a_dictionary_is_learnt_survives_a_restart() {
     let (random, mut disk) = (&mut StdRng::seed_from_u64(4), MemoryDisk::new(4));
     let world = World::new(random, 0);

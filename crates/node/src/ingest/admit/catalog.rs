@@ -1,10 +1,11 @@
-//! What must happen before a tag or a revocation is saved.
+//! What must happen around the saving of a tag or a revocation.
 
-use ogv_core::{Body, Result, Signed};
+use ogv_core::{Body, OpId, Result, Signed, fail};
 
 use super::batch::{Admission, Batch};
 use super::tagging::Reserved;
 use crate::feed::Wait;
+use crate::views::LiveView;
 
 impl Admission {
     /// A call with a tag waits for those of its name that are being saved here, and learns of those that other nodes have saved.
@@ -20,6 +21,19 @@ impl Admission {
             turn
         };
         Some(Box::pin(waiting).await)
+    }
+
+    /// Two nodes that cannot reach each other may each save a tag of one name. Both look afterwards, so one finds the other.
+    pub(super) async fn check_no_rival(&self, live: &LiveView, name: &str, saved: OpId) -> Result<()> {
+        live.reach(&self.feeds.latest(Wait::WhileAlive).await.cut).await?;
+        let now = live.watch(live.view.now())?;
+        if live.view.catalog().tags(Some(name), None, 2, &now).items.iter().any(|it| it.op != saved) {
+            fail!(
+                Ambiguous, "the tag is saved, but so is another named {name:?}, which was made at the same time";
+                "tag it again under another name"
+            );
+        }
+        Ok(())
     }
 
     /// The first admin has signed the nodes' grant, which would be refused once that key is revoked.

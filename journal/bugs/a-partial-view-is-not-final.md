@@ -1,0 +1,19 @@
+# One node's partial view was given as final
+
+Area: Watches and history
+
+**Found by** testers of faults, and the last by reading.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A release line was `not_found` beside a node that was cut off | Its tag was sought at the session's token, which an exact read does not move | It is sought at the read's own cut |
+| `not_found` after an incomplete `latest` | The warning did not change the error | Each front end passes its error through `doubting` |
+| A log since a token repeated an edit | It lists an operation's earliest copy, which can be saved last | It leaves out what counts in that token, at the cost of one more look-up for each page |
+| Two tags of one name both succeeded | Nodes differ on which is first while a link is down | The node saves, then asks for all that is acknowledged, and fails on a rival. That is one more round trip. |
+| A watch could miss a notice | A damaged catalog gave no key for a grant | That is an error, and the mailbox closes |
+
+`not_found` is not changed where the node's answer arrives, though that would be one place for all. Lands in a cut-off region go by it, to tell that a path is free.
+The look for a rival tag is in the node, as a tag can also be posted over HTTP, and a look that fails is repeated with the same operation.
+
+**Test.** `checks/bugs/tests/branches/release-line-is-read-beside-a-node-that-is-cut-off.py`, `copies/clone-in-a-cut-says-to-try-again.py`, `clients/no-interface-calls-a-cut-off-file-missing.py`,
+`watches/log-since-repeats-no-edit-that-was-saved-twice.py` and `watches/one-tag-wins-while-one-link-is-down.py`.

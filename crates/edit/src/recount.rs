@@ -8,7 +8,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Draft;
 use crate::contest::sides;
-use crate::count::{Count, counted};
+use crate::count::{Count, Miscount, counted};
 use crate::line::{Line, LineId, each_line, is_worded, line_ids};
 use crate::line_set::LineSet;
 use crate::rewrite::Rewrite;
@@ -67,24 +67,23 @@ impl Draft {
         let bases = || parties.taken.iter().flat_map(|it| sides(it)).map(|it| &it.base);
         let mut unseen = FxHashSet::from_iter(rewrite.removed()?.into_iter().filter_map(Line::id));
         bases().flat_map(|it| line_ids(view, it)).for_each(|id| _ = unseen.remove(&id));
+        // A base may have a rival's line, if a later rival has widened its stretch.
+        let rivals = FxHashSet::from_iter(parties.rivals.iter().map(|it| view.source(it.source).edit));
+        let is_old = |id: &LineId| !unseen.contains(id) && !rivals.contains(&id.0);
         let mut read = FxHashMap::<Vec<u8>, FxHashSet<LineId>>::default();
         for line in bases().flat_map(|it| each_line(view, it)).chain(removed_by(view, parties.rivals)) {
             if counts.contains_key(counted(&line.text)) {
-                let id = line.id().filter(|id| !unseen.contains(id));
-                read.entry(counted(&line.text).to_vec()).or_default().extend(id);
+                read.entry(counted(&line.text).to_vec()).or_default().extend(line.id().filter(is_old));
             }
         }
         // Whoever saw one line of an edit saw the others.
-        let mut seen =
-            FxHashSet::from_iter(bases().flat_map(|it| &it.origins).map(|run| run.edit).chain([0]));
-        parties.rivals.iter().for_each(|rival| _ = seen.remove(&rival.source));
-        let seen = FxHashSet::from_iter(seen.into_iter().map(|it| view.source(it).edit));
+        let seen = bases().flat_map(|it| &it.origins).map(|run| run.edit).chain([0]);
+        let seen = FxHashSet::from_iter(seen.map(|it| view.source(it).edit));
         let (sieve, file) = (Sieve::of(counts.keys().copied()), split_lines(&view.lines.text));
         for (at, text) in file.map(counted).enumerate().filter(|(_, text)| sieve.may_have(text)) {
             if let Some((count, _)) = counts.get_mut(text) {
                 count.now += 1;
-                let old =
-                    rewrite.standing.at(at).id().filter(|id| seen.contains(&id.0) && !unseen.contains(id));
+                let old = rewrite.standing.at(at).id().filter(|id| seen.contains(&id.0) && is_old(id));
                 read.entry(text.to_vec()).or_default().extend(old);
             }
         }
@@ -96,10 +95,12 @@ impl Draft {
         counts.sort_by(|a, b| a.0.cmp(&b.0));
         // That more of a text was read can excuse a gain, and never a loss.
         counts.retain(|(text, it)| it.merged < it.now || it.read == 0 || it.fault(text).is_some());
-        let is_final = |count: &Count| count.merged < count.now || self.is_routine;
+        let fault = |(text, count): &(Vec<u8>, Count)| match count.merged < count.now {
+            is_lost if self.is_routine => Some(Miscount { text: text.clone(), is_lost }),
+            is_lost => count.fault(text).filter(|_| is_lost),
+        };
         let path = view.last_entry.path.clone();
-        if let Some(fault) = counts.iter().filter(|it| is_final(&it.1)).find_map(|(text, it)| it.fault(text))
-        {
+        if let Some(fault) = counts.iter().find_map(fault) {
             return Err(fault.refusal(&path));
         }
         if !counts.is_empty() {
@@ -147,14 +148,10 @@ impl Draft {
     }
 }
 
-/// The lines from before the contest that some rivals have removed. One may have come after another, and a decision has.
-fn removed_by<'a>(view: &'a FileView, rivals: &[&'a Contender]) -> Vec<Line<'a>> {
-    let writers = FxHashSet::from_iter(rivals.iter().map(|it| view.source(it.source).edit));
-    let removed =
-        rivals.iter().filter(|it| it.settles.is_empty()).flat_map(|it| sides(it)).flat_map(|side| {
-            let (stay, writers) = (LineSet::from_iter(line_ids(view, &side.lines)), &writers);
-            let is_removed = move |id: LineId| !stay.contains(&id) && !writers.contains(&id.0);
-            each_line(view, &side.base).filter(move |line| line.id().is_some_and(&is_removed))
-        });
-    removed.collect()
+/// The lines that some rivals have removed. A decision removes only other contenders' lines.
+fn removed_by<'a>(view: &'a FileView, rivals: &[&'a Contender]) -> impl Iterator<Item = Line<'a>> {
+    rivals.iter().filter(|it| it.settles.is_empty()).flat_map(|it| sides(it)).flat_map(move |side| {
+        let stay = LineSet::from_iter(line_ids(view, &side.lines));
+        each_line(view, &side.base).filter(move |line| line.id().is_some_and(|id| !stay.contains(&id)))
+    })
 }

@@ -62,6 +62,18 @@ fn a_repeated_line_is_counted_in_the_file_that_its_author_read() {
 }
 
 #[test]
+fn a_rivals_copy_in_the_kept_sides_base_excuses_no_double() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "b d b d d a a f d a")]).await;
+        world.land('A', [put(&f, "b d b d d a f d a a x")]).await;
+        world.land('B', [put(&f, "b y d b a f d d a d a")]).await;
+        world.land('C', [put(&world.read("f").await, "b d b d a a d a f z d x")]).await;
+        let kept = world.by('D').choose(&world.only_conflict().await.seen, keep("B"), "").await;
+        assert_eq!(kept.err().map(|it| it.code), Some(Code::Ambiguous));
+    })
+}
+
+#[test]
 fn a_bot_leaves_open_what_would_double_a_line_and_decides_the_rest() {
     run(async |world| {
         let [f] = world.start_with([("f", BASE)]).await;

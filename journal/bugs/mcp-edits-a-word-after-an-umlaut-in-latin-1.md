@@ -6,8 +6,9 @@ Area: Clients
 
 **Cause.** An accent and the letter after it are also a character of GBK.
 
-**Fix.** A file counts as Latin-1 if all its other bytes are 0xC0 or above, at most two in a row, within words that have two ASCII letters and end in one. Looking only at the edit's place would have split a katakana that follows a word.
+**Fix.** The refusal advises a working copy, which keeps the bytes.
+The first fix took a file for Latin-1 if its other bytes stood in ones or twos within Latin words. The bytes cannot settle it: that split a character of Shift-JIS in such a word, so the guess is gone.
 
 **Test.** `checks/bugs/tests/clients/mcp-edits-a-word-after-an-umlaut-in-latin-1.py`, and `an_edit_is_refused_only_if_it_may_split_a_character`.
 
-**Cost.** The bytes cannot settle it. A file whose only double-byte characters have such a first byte, and each touch a Latin letter, is taken for Latin-1, and a single edit can split one.
+**Cost.** An edit just after an accent is refused if all of the file is also valid in a double-byte encoding.

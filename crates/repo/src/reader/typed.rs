@@ -90,19 +90,6 @@ pub fn keep_encoding(known: &Bytes, meant: &Bytes) -> Result<()> {
 /// The encodings in which the second byte of a character can look like ASCII, and so is shown as that.
 const DOUBLE_BYTE: [&Encoding; 4] = [SHIFT_JIS, GBK, BIG5, EUC_KR];
 
-/// Whether all that is not ASCII is one or two of Latin-1's letters within a word of ASCII ones.
-/// Kana begin with lower bytes, and Chinese or Korean text has longer runs.
-fn is_latin_1(text: &[u8]) -> bool {
-    text.split(|byte| byte.is_ascii() && !byte.is_ascii_alphabetic()).filter(|word| !word.is_ascii()).all(
-        |word| {
-            let is_accents = |run: &[u8]| run.len() <= 2 && run.iter().all(|&byte| byte >= 0xc0);
-            word.last().is_some_and(u8::is_ascii)
-                && word.iter().filter(|byte| byte.is_ascii()).count() >= 2
-                && word.split(u8::is_ascii).all(is_accents)
-        },
-    )
-}
-
 /// Refuses a replacement that would split a character, in any of those encodings that the whole file fits.
 /// One of all places is refused at any doubt, since its author may not have looked at each.
 pub fn keep_characters(known: &[u8], wish: &Wish) -> Result<()> {
@@ -121,10 +108,10 @@ pub fn keep_characters(known: &[u8], wish: &Wish) -> Result<()> {
     };
     let pieces = [0].iter().chain(&ends).zip(&ends).map(|(&start, &end)| &known[start..end]);
     let is_split = |&it: &&'static Encoding| fits(it, known) && !pieces.clone().all(|piece| fits(it, piece));
-    if let Some(encoding) = DOUBLE_BYTE.into_iter().find(is_split).filter(|_| !is_latin_1(known)) {
+    if let Some(encoding) = DOUBLE_BYTE.into_iter().find(is_split) {
         fail!(
             Invalid, "the file is not UTF-8, and if it is {}, that would split a character", encoding.name();
-            "leave what follows a U+FFFD as it is, or write the whole file anew, which makes it UTF-8"
+            "leave what follows a U+FFFD as it is, or edit the file in a working copy, which keeps its bytes"
         );
     }
     let may_split = |at: &Range<usize>| matches!(known[..=at.start], [.., 0x81..=0xff, b'@'..=0xff]);
@@ -153,7 +140,7 @@ fn an_edit_is_refused_only_if_it_may_split_a_character() {
     }
     assert!(passes(&SHIFT_JIS.encode("日本語x\n").0, "x", "y"));
     assert!(passes(b"M\xfcller's caf\xe9\n", "ller", "hle"));
-    assert!(passes(b"f\xfcr M\xfciler\n", "iler", "ller"));
+    assert!(!passes(b"name=on\xe0xair\n", "xair", "air"));
     assert!(!passes(&SHIFT_JIS.encode("abアcd\n").0, "Acd", "x"));
     assert!(!passes(b"M\xfciler \xd6\xd0\xce\xc4\n", "iler", "ller"));
 }

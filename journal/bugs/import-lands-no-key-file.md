@@ -13,4 +13,4 @@ An export keeps it for as long as Git has it, since merging an export that lacke
 
 **Test.** [`import-lands-no-key-file.py`](../../checks/bugs/tests/git/import-lands-no-key-file.py), and `a_key_file_stays_in_git_alone` in `crates/git/tests/git/paths.rs`.
 
-**Cost.** An import reads each blob of up to 16 KiB once more, and remembers each blob's id.
+**Cost.** An import reads each blob of up to 64 MiB once more, and remembers each blob's id.

@@ -318,7 +318,8 @@ impl Git {
         else {
             return Ok(None);
         };
-        if self.repo.find_header(blob).explain(unreadable(blob))?.size() <= secrets::MOST_BYTES
+        if self.repo.find_header(blob).explain(unreadable(blob))?.size()
+            <= ogv_core::limits::CHAINED_TEXT_FILE_BYTES as u64
             && secrets::refuse_our_own(&entry.path, &self.blob(blob)?).is_err()
         {
             *file = None;

@@ -3,6 +3,7 @@
 //! A program is refused a key of ogv's own, a plain secret that no `!` rule exempts, and a possible one that a rule hides.
 
 mod ignore;
+mod own_keys;
 mod signs;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,8 +13,9 @@ use ogv_core::{Code, Edit, FileView, Mode, Piece, RepoPath, Result, Wanted, fail
 use ogv_edit::{Decision, Draft};
 
 pub use self::ignore::Rules;
+pub use self::own_keys::refuse_our_own;
 use self::signs::name_of;
-pub use self::signs::{MOST_BYTES, backed_up, is_plain, refuse_our_own};
+pub use self::signs::{backed_up, is_plain};
 use crate::{Change, Client, Wish, rewritten};
 
 impl Client {

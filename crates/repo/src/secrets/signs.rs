@@ -5,9 +5,9 @@
 use std::io::Read;
 
 use memchr::memmem;
-use ogv_core::{RepoPath, Result, fail};
+use ogv_core::RepoPath;
 
-use crate::home::is_key_file;
+use super::own_keys::has_pair;
 
 /// No key, or file of credentials, is longer.
 pub const MOST_BYTES: u64 = 16 << 10;
@@ -59,7 +59,7 @@ pub fn is_plain<R: Read>(path: &RepoPath, size: u64, open: impl FnOnce() -> Opti
                 .is_some_and(|(_, value)| !value.trim_start_matches(['=', ':']).starts_with("${"))
         })
     };
-    marks.into_iter().any(is_set) || is_private_key(&text)
+    marks.into_iter().any(is_set) || is_private_key(&text) || has_pair(&bytes)
 }
 
 /// Whether a file has any word that goes with a secret. Much source code has too, so this counts only together with an
@@ -101,25 +101,6 @@ fn is_private_key(text: &str) -> bool {
             .lines()
             .find(|line| !line.starts_with('#'))
             .is_some_and(|it| it.starts_with("AGE-SECRET-KEY-1"))
-}
-
-/// Our own commands write these where they are run. They are refused even by name, and under any name, since an
-/// editor's backup has another.
-pub fn refuse_our_own(path: &RepoPath, bytes: &[u8]) -> Result<()> {
-    let is_of_cluster = || {
-        bytes.strip_prefix(b"\xef\xbb\xbf").unwrap_or(bytes).starts_with(b"format = ")
-            && ["\nsecret = ", "PRIVATE KEY"]
-                .iter()
-                .all(|mark| memmem::find(bytes, mark.as_bytes()).is_some())
-    };
-    let may_be_key = bytes.len() as u64 <= MOST_BYTES && memmem::find(bytes, b"secret").is_some();
-    if may_be_key && (is_of_cluster() || is_key_file(bytes)) {
-        fail!(
-            Invalid, "{path:?} holds a private key of ogv's, which every reader would get, so nothing has landed";
-            "keep it elsewhere, or in a working copy name it in .gitignore"
-        );
-    }
-    Ok(())
 }
 
 pub(super) fn name_of(path: &RepoPath) -> &[u8] {

@@ -311,6 +311,12 @@ class WorkingCopy(Client):
                 self.run("mv", part.path, part.to, inside=True)
         self.harm = harm
         options = ["--each-file"] * change.each_file + ["--if-unchanged"] * change.if_unchanged
+        # To remove just the lines that a sync brought is to go back to an older version, which must be named.
+        if any(
+            it.after and set(it.after.splitlines()) < set((it.before or "").splitlines())
+            for it in change.parts
+        ):
+            options += [part.to or part.path for part in change.parts]
         landed = self.run("land", "-m", message, *options, inside=True)
         self.clean = True
         return landed

@@ -15,4 +15,4 @@ Two other ways were weighed, and not built. Keeping what any branch has would le
 **Test.** In `checks/bugs/tests/copies/`: `git-switch-back-reverts-nothing-in-silence.py`, `git-checkout-from-the-index-reverts-nothing-in-silence.py`, and `land-tells-gits-steps-back-from-the-users-own.py`, which has ordinary lands too.
 
 **Cost.** A sync or land reads Git's index, and its blobs for the paths that change. The record and its texts grow with the versions that Git has had. A revert by hand to exactly such a version must be named, however old that is.
-A file that is edited after `git restore --source`, with a version that neither the index nor `HEAD` has, counts as the user's own work.
+A file that is edited after `git restore --source`, with a version that neither the index nor `HEAD` has, is left to [the record of all that syncs replace](an-older-version-comes-back.md).

@@ -216,12 +216,25 @@ impl Context {
 
     /// Locks the working copy until it is dropped.
     pub async fn working_copy(&self) -> Result<WorkingCopy> {
+        Ok(WorkingCopy::open(self.home_to_open()?, self.client_options().timeout, ogv_git::rule_files)?)
+    }
+
+    /// The same, for a command that only shows changes.
+    pub fn working_copy_to_show(&self) -> Result<WorkingCopy> {
+        Ok(WorkingCopy::open_to_show(
+            self.home_to_open()?,
+            self.client_options().timeout,
+            ogv_git::rule_files,
+        )?)
+    }
+
+    fn home_to_open(&self) -> Result<ogv_workdir::Home> {
         let Some(home) = self.home()? else {
             bail!("this is not a working copy; make one with `ogv clone URL DIR`, and run this inside it")
         };
         // Only the first call in a process sizes the pool.
         rayon::ThreadPoolBuilder::new().num_threads(home.useful_threads()).build_global().ok();
-        Ok(WorkingCopy::open(home.clone(), self.client_options().timeout, ogv_git::rule_files)?)
+        Ok(home.clone())
     }
 
     /// Lets the next command in this working copy see all that this one did.

@@ -88,8 +88,10 @@ impl Access {
     }
 }
 
+/// For a staging directory, which holds local edits of files that may be private. Not every disk has permissions.
 /// A staged file then has no list but the one that it is given, and the umask applies to it.
-pub fn pass_on_no_list(staging: &OwnedFd) {
+pub fn make_private(staging: &OwnedFd) {
+    fs::fchmod(staging, fs::Mode::RWXU | fs::Mode::SGID).ok();
     fs::fremovexattr(staging, DEFAULT_LIST).ok();
 }
 

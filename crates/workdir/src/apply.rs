@@ -11,7 +11,7 @@
 use std::os::fd::OwnedFd;
 
 use ogv_client::Setback;
-use ogv_core::{FileId, Hash, Mode, RepoPath, Result};
+use ogv_core::{FileId, Hash, Mode, RepoPath, Result, fail};
 use rayon::prelude::*;
 use rustix::fs;
 
@@ -64,22 +64,24 @@ fn parked_name(file: FileId) -> Vec<u8> {
 
 struct Stage<'a> {
     tree: &'a Tree,
-    handle: OwnedFd,
+    handle: &'a OwnedFd,
+    /// The directory that has its `.ogv`, and so is on its mount.
+    top: RepoPath,
 }
 
 impl Stage<'_> {
     fn holds(&self, name: &[u8]) -> Result<bool> {
-        Ok(tree::stat(&self.handle, name).map_err(failed("read", ".ogv/staged"))?.is_some())
+        Ok(tree::stat(self.handle, name).map_err(failed("read", ".ogv/staged"))?.is_some())
     }
 
     /// `None` unless it is a file or a link, and can be read.
     fn version(&self, name: &[u8]) -> Option<(Mode, Hash)> {
-        let mode = Local::of(&tree::stat(&self.handle, name).ok()??)?.mode;
-        Some((mode, tree::reader(&self.handle, name, mode).and_then(tree::hash).ok()?))
+        let mode = Local::of(&tree::stat(self.handle, name).ok()??)?.mode;
+        Some((mode, tree::reader(self.handle, name, mode).and_then(tree::hash).ok()?))
     }
 
     fn is_old(&self, name: &[u8], old: &Old) -> bool {
-        !tree::has_writer(&self.handle, name)
+        !tree::has_writer(self.handle, name)
             && self
                 .version(name)
                 .is_some_and(|(mode, hash)| (self.tree.mode(mode, old.mode), hash) == (old.mode, old.hash))
@@ -104,7 +106,7 @@ impl Stage<'_> {
             let Some(local) = self.still(&old.path, old.mode, old.hash)? else {
                 return Ok(Progress::Changed);
             };
-            if !self.tree.take(&old.path, local, &self.handle, &parked)? {
+            if !self.tree.take(&old.path, local, self.handle, &parked)? {
                 return Ok(Progress::Changed);
             }
             self.tree.prune(&old.path)?;
@@ -127,13 +129,13 @@ impl Stage<'_> {
     fn touched<'n>(&self, name: &'n [u8]) -> &'n [u8] {
         let now = fs::Timespec { tv_sec: 0, tv_nsec: fs::UTIME_NOW };
         let times = fs::Timestamps { last_access: now, last_modification: now };
-        fs::utimensat(&self.handle, name, &times, fs::AtFlags::SYMLINK_NOFOLLOW).ok();
+        fs::utimensat(self.handle, name, &times, fs::AtFlags::SYMLINK_NOFOLLOW).ok();
         name
     }
 
     /// Whether the staged bytes are at `path` afterwards.
     fn add(&self, step: &Step, path: &RepoPath) -> Result<bool> {
-        Ok(self.tree.add(&self.handle, self.touched(&staged_name(step.file)), path)?
+        Ok(self.tree.add(self.handle, self.touched(&staged_name(step.file)), path)?
             || self.tree.hash(path)?.is_some_and(|now| Some(now.1) == step.staged))
     }
 
@@ -143,9 +145,9 @@ impl Stage<'_> {
         let (staged, parked) = (staged_name(step.file), parked_name(step.file));
         if !self.holds(&parked)?
             && let Some(local) = self.still(&old.path, old.mode, old.hash)?
-            && !self.tree.exchange(&self.handle, self.touched(&staged), &old.path, local)?
+            && !self.tree.exchange(self.handle, self.touched(&staged), &old.path, local)?
         {
-            self.tree.take(&old.path, local, &self.handle, &parked)?;
+            self.tree.take(&old.path, local, self.handle, &parked)?;
         }
         if self.holds(&parked)? {
             let is_done = self.is_old(&parked, old) && self.add(step, &old.path)?;
@@ -157,7 +159,7 @@ impl Stage<'_> {
         if self.has_displaced(step)?
             && let Some((local, _)) = self.tree.hash(&old.path)?.filter(|now| Some(now.1) == step.staged)
         {
-            self.tree.exchange(&self.handle, &staged, &old.path, local)?;
+            self.tree.exchange(self.handle, &staged, &old.path, local)?;
         }
         Ok(Progress::Changed)
     }
@@ -175,8 +177,10 @@ impl Stage<'_> {
     fn put_back(&self, name: &[u8], old: &Old) -> Result<RepoPath> {
         let spare = |number| RepoPath::new(format!("kept-{}-{number}", old.hash.short()));
         let beside = join(&split(&old.path).0, &spare(1).0);
-        for path in [old.path.clone(), beside].into_iter().chain((1..).map(spare)) {
-            if self.tree.add(&self.handle, name, &path)? {
+        for path in
+            [old.path.clone(), beside].into_iter().chain((1..).map(|it| join(&self.top, &spare(it).0)))
+        {
+            if self.tree.add(self.handle, name, &path)? {
                 return Ok(path);
             }
         }
@@ -194,6 +198,7 @@ impl WorkingCopy {
         }
         state.withheld = self.state.withheld.clone();
         state.steps_discard &= !state.steps.is_empty();
+        self.stage_on_mounts(&mut state)?;
         // After a crash, a staged file that is missing counts as put in place. And one may replace the only other
         // copy of a local edit.
         let staged = state.steps.iter().map(|step| join(&STAGING.into(), &staged_name(step.file)));
@@ -206,10 +211,29 @@ impl WorkingCopy {
 
     /// Takes the saved steps, or what is left of them.
     pub(crate) fn take_steps(&mut self) -> Result<Synced> {
-        let stage = Stage { tree: &self.tree, handle: self.staging()? };
+        let (staging, on_mounts) = (self.staging()?, self.stagings_on_mounts()?);
+        let handle_of = |step: &Step| {
+            self.state.staged_on_mounts.get(&step.file).map_or(Some(&staging), |it| on_mounts.get(it))
+        };
+        let stage_of = |step: &Step| Stage {
+            tree: &self.tree,
+            handle: handle_of(step).unwrap_or(&staging),
+            top: self
+                .state
+                .staged_on_mounts
+                .get(&step.file)
+                .map(|it| split(&split(it).0).0)
+                .unwrap_or_default(),
+        };
+        let clear = |step: &Step| match handle_of(step) {
+            Some(_) => stage_of(step).clear(step),
+            None => {
+                fail!(Io, "a sync was killed, and the mount that it was writing to is gone"; "sync again")
+            }
+        };
         let steps = &self.state.steps;
         // A file that cannot be touched, in a read-only directory say, must not stop every later command.
-        let mut progress: Vec<Result<Progress>> = steps.iter().map(|step| stage.clear(step)).collect();
+        let mut progress: Vec<Result<Progress>> = steps.iter().map(clear).collect();
         let mut updates = Updates::new();
         for (step, progress) in steps.iter().zip(&progress) {
             if let (Some(old), Ok(Progress::Cleared | Progress::Done)) = (step.leaving(), progress) {
@@ -224,18 +248,18 @@ impl WorkingCopy {
                     other.file != step.file && step.arriving().is_some() && !updates.contains_key(path)
                 };
                 let taken = tracked.get(path).is_some_and(stays);
-                *progress = if taken { Ok(Progress::Blocked) } else { stage.place(step, path) };
+                *progress = if taken { Ok(Progress::Blocked) } else { stage_of(step).place(step, path) };
             }
         });
         let done = steps.iter().zip(&progress).filter(|(_, progress)| **progress == Ok(Progress::Done));
         let olds = done.filter_map(|(step, _)| Some((step.file, step.old.as_ref()?)));
         self.keep_unsure(
-            &stage.handle,
+            &staging,
             olds.flat_map(|(file, old)| [(staged_name(file), old), (parked_name(file), old)]).collect(),
         )?;
         let (mut state, mut synced) = (self.state.clone(), Synced::default());
         let (mut returned, mut moves) = (Vec::new(), Vec::new());
-        (state.steps, state.steps_discard) = Default::default();
+        (state.steps, state.steps_discard, state.staged_on_mounts) = Default::default();
         let mut merging = std::mem::take(&mut state.branching.merging);
         for (step, progress) in steps.iter().zip(progress) {
             let path = step.paths().next().cloned().unwrap_or_default();
@@ -287,7 +311,7 @@ impl WorkingCopy {
                 Err(error) => error.to_string(),
             };
             state.missed.paths.extend(step.paths().filter(|_| !self.state.steps_discard).cloned());
-            let (parked, mut kept) = (parked_name(step.file), None);
+            let (stage, parked, mut kept) = (stage_of(step), parked_name(step.file), None);
             if let Some(old) = step.old.as_ref().filter(|_| stage.holds(&parked) != Ok(false)) {
                 let leaves_a_hole = step.leaving().is_none() && self.tree.look(&old.path)?.is_none();
                 let is_wanted = leaves_a_hole || old.edited || !stage.is_old(&parked, old);
@@ -309,11 +333,14 @@ impl WorkingCopy {
         state.recalled.follow(moves);
         if !self.state.steps.is_empty() {
             self.tree.flush(updates.keys().chain(&returned), false)?;
+            let mounted = steps.iter().filter(|step| self.state.staged_on_mounts.contains_key(&step.file));
+            self.tree.flush_each(mounted.flat_map(Step::paths), false)?;
             if !self.state.steps_discard {
                 self.note_former(&updates)?;
             }
             self.commit(&updates, state)?;
         }
+        on_mounts.iter().try_for_each(|(directory, handle)| self.remove_staging(directory, handle))?;
         self.clear_staging()?;
         Ok(synced)
     }

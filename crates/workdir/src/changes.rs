@@ -217,7 +217,7 @@ impl WorkingCopy {
         if wanted.withholds {
             self.follow_withheld()?;
         }
-        let began = DiskTime::now(&self.lock)?;
+        let began = if self.is_read_only { DiskTime::default() } else { DiskTime::now(&self.lock)? };
         let run = |copy: &Self| {
             let ignores = Ignores::root(&copy.tree, &copy.state.outer_ignores, copy.git_rules);
             Scan::run(&ignores, (&copy.index, began), &copy.state.withheld, wanted)

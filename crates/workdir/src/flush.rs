@@ -54,11 +54,13 @@ impl Tree {
     /// Makes it durable that `paths` are there or not, and with `bytes` what they hold.
     pub fn flush<'p>(&self, paths: impl Iterator<Item = &'p RepoPath>, bytes: bool) -> Result<()> {
         let paths = Vec::from_iter(paths);
-        if is_wholesale(paths.len()) {
-            return self.flush_disk();
-        }
+        if is_wholesale(paths.len()) { self.flush_disk() } else { self.flush_each(paths.into_iter(), bytes) }
+    }
+
+    /// The same, one by one, so it also reaches those on other disks than the root's.
+    pub fn flush_each<'p>(&self, paths: impl Iterator<Item = &'p RepoPath>, bytes: bool) -> Result<()> {
         let mut directories = BTreeMap::<RepoPath, Vec<&[u8]>>::new();
-        for (directory, name) in paths.into_iter().map(split) {
+        for (directory, name) in paths.map(split) {
             if !directories.contains_key(&directory) {
                 let above = directory.directories().chain([RepoPath::default()]);
                 above.for_each(|above| _ = directories.entry(above).or_default());

@@ -1,28 +1,25 @@
-//! Keeps a land from taking back work because Git has put an old version of a file in place.
+//! Knows what Git has put back, even a delete or the copy's own land, which [`crate::outdated`] does not.
 //!
 //! A Git repository at the top of a working copy does not follow its syncs and lands. So `git checkout`, `stash` or
 //! `clean` takes out all that has come since, and that looks like the user's own edit. In such a copy, this records what
-//! each of Git's blobs stood for when its path moved on, and a file that goes back to that lands only if it is named.
+//! each of Git's blobs stood for when its path moved on.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use gix::ObjectId;
 use ogv_core::api::Content;
-use ogv_core::{Hash, Mode, RepoPath, Result, fail};
-use ogv_edit::diff_lines;
+use ogv_core::{Hash, Mode, RepoPath, Result};
 
 use crate::WorkingCopy;
 use crate::changes::Change;
 use crate::index::Updates;
+use crate::outdated::is_made_from;
 use crate::own_git::{GitContents, OwnGit};
 use crate::sealed::{seal, unseal};
 
 const FILE: &str = "former";
 /// A file that Git has put back may have been edited and committed since. This many commits are searched for its origin.
 const DEPTH: usize = 64;
-/// How many paths a refusal names.
-const NAMED: usize = 8;
 
 /// What a path holds, if anything.
 type Version = Option<(Mode, Hash)>;
@@ -121,30 +118,13 @@ impl WorkingCopy {
         self.home.write(FILE, &seal(&Stored::from_iter(each)))
     }
 
-    /// Refuses changes that go back, unless `scopes` name them. A directory counts if it has no other change.
-    pub(crate) fn refuse_going_back(&self, changes: &[Change], scopes: &[RepoPath]) -> Result<()> {
-        let Some(git) = OwnGit::at(&self.home.root).map(|git| git.contents(DEPTH)) else { return Ok(()) };
-        let (former, mut back, mut others) = (self.former()?, Vec::new(), Vec::new());
-        for change in changes {
-            if self.goes_back(change, &git, &former)? { &mut back } else { &mut others }.push(change);
-        }
-        let is_within = |change: &Change, scope| change.entries().any(|it| it.path.is_within(scope));
-        for scope in scopes.iter().filter(|scope| !scope.0.is_empty()) {
-            if !others.iter().any(|it| is_within(it, scope)) {
-                back.retain(|it| !is_within(it, scope));
-            }
-        }
-        if back.is_empty() {
-            return Ok(());
-        }
-        let mut paths = Vec::from_iter(back.iter().take(NAMED).map(|it| format!("{:?}", it.path())));
-        paths.extend((back.len() > NAMED).then(|| format!("and {} more", back.len() - NAMED)));
-        fail!(
-            Invalid,
-            "nothing has landed, as this takes back what an earlier sync or land did to {}, as `git checkout` would",
-            paths.join(", ");
-            "`ogv sync --discard PATH` brings that back; if you mean it, name each in `ogv land`"
-        )
+    /// Whether each of the changes goes back to what Git has.
+    pub(crate) fn put_back_by_git(&self, changes: &[Change]) -> Result<Vec<bool>> {
+        let Some(git) = OwnGit::at(&self.home.root).map(|git| git.contents(DEPTH)) else {
+            return Ok(vec![false; changes.len()]);
+        };
+        let former = self.former()?;
+        changes.iter().map(|change| self.goes_back(change, &git, &former)).collect()
     }
 
     fn goes_back(&self, change: &Change, git: &GitContents, former: &Former) -> Result<bool> {
@@ -171,25 +151,8 @@ impl WorkingCopy {
         let (Some(Content::Text(base)), Some(text)) = (kept.get(&was.tracked.hash), self.text(now)?) else {
             return Ok(false);
         };
-        Ok(kept.values().any(|it| matches!(it, Content::Text(former) if is_made_from(former, base, &text))))
+        Ok(kept
+            .values()
+            .any(|it| matches!(it, Content::Text(former) if is_made_from(former, base, &text) == Some(true))))
     }
-}
-
-/// Whether `text` is still as `former` was, wherever `base` differs from that.
-fn is_made_from(former: &[u8], base: &[u8], text: &[u8]) -> bool {
-    let (brought, made) = (diff_lines(former, base), diff_lines(former, text));
-    let is_changed = |lines: &Range<usize>| {
-        let near = made[made.partition_point(|it| it.before.end < lines.start)..].iter().map(|it| &it.before);
-        near.take_while(|it| it.start <= lines.end)
-            .any(|it| lines.is_empty() || it.start < lines.end && lines.start < it.end)
-    };
-    !brought.is_empty() && !brought.iter().any(|it| is_changed(&it.before))
-}
-
-#[test]
-fn an_edit_of_the_old_text_is_told_from_one_of_the_new() {
-    let is_old = |text: &str| is_made_from(b"a\nb\nc\nd\n", b"a\nB\nc\nd\nfix\n", text.as_bytes());
-    assert!(is_old("A\nb\nc\nd\n"));
-    assert!(!is_old("A\nB\nc\nd\nfix\n"));
-    assert!(!is_old("a\nb\nc\nd\nbetter fix\n"));
 }

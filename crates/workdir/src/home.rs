@@ -1,7 +1,9 @@
 //! The `.ogv` directory: finding it, and the little that every command reads from it without the lock.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File, OpenOptions, TryLockError};
+use std::io::{self, Write};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -93,12 +95,25 @@ impl Home {
     /// Waits up to `patience` until no other command holds the lock of this name. Network disks lock only
     /// files, and only those that are open for writing.
     pub(crate) fn lock(&self, name: &str, patience: Duration) -> Result<File> {
+        self.lock_with(File::options().create(true).append(true), name, patience)
+    }
+
+    /// As [`Home::lock`], with the file opened as `options` say.
+    pub(crate) fn lock_with(&self, options: &OpenOptions, name: &str, patience: Duration) -> Result<File> {
         let (path, began) = (self.file(name), Instant::now());
-        let file =
-            File::options().create(true).append(true).open(&path).map_err(failed("open", path.display()))?;
+        let open = || options.open(&path).map_err(failed("open", path.display()));
+        let (mut file, mut has_parted) = (open()?, false);
         loop {
             match file.try_lock() {
-                Ok(()) => return Ok(file),
+                Ok(()) => {
+                    // A copy made with `cp -al` would wait for the other's commands, so its first one makes a new file.
+                    let own = file.metadata()?;
+                    let is_named = path.metadata().is_ok_and(|named| named.ino() == own.ino());
+                    if is_named && (own.nlink() == 1 || has_parted || fs::remove_file(&path).is_err()) {
+                        return Ok(file);
+                    }
+                    (file, has_parted) = (open()?, is_named);
+                }
                 Err(TryLockError::Error(cause)) => {
                     let hint = "a working copy needs a disk with file locks; on NFS, mount it with `local_lock=flock`";
                     return Err(failed("lock", path.display())(cause).with_hint(hint));
@@ -131,7 +146,7 @@ impl Home {
     pub(crate) fn read(&self, name: impl AsRef<Path>) -> Result<Option<Vec<u8>>> {
         let file = self.file(name);
         match fs::read(&file) {
-            Err(cause) if cause.kind() == std::io::ErrorKind::NotFound => Ok(None),
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
             read => read.map(Some).map_err(failed("read", file.display())),
         }
     }
@@ -148,10 +163,8 @@ impl Home {
 
     /// Its caller holds a lock that every writer of this file takes.
     fn write_token(&self, name: &str, token: &Token) -> Result<()> {
-        let (file, new) = (self.file(name), self.file(format!("{name}.new")));
-        fs::write(&new, format!("{token}\n"))
-            .and_then(|()| fs::rename(new, &file))
-            .map_err(failed("write", file.display()))
+        let file = self.file(name);
+        replace_unflushed(&file, format!("{token}\n").as_bytes()).map_err(failed("write", file.display()))
     }
 
     /// Keeps `.ogv/token` at `cut`.
@@ -185,6 +198,19 @@ impl Home {
             None => fail!(Invalid, "{path:?} is outside the working copy; give a path inside it"),
         }
     }
+}
+
+/// Replaces a file all at once. Its caller holds a lock that every writer of the file takes.
+pub(crate) fn replace_unflushed(file: &Path, bytes: &[u8]) -> io::Result<()> {
+    let new = file.with_added_extension("new");
+    create_own(&new)?.write_all(bytes)?;
+    fs::rename(new, file)
+}
+
+/// Makes a file in place of any that a killed command has left, which `cp -al` may have linked to another copy's.
+pub(crate) fn create_own(file: &Path) -> io::Result<File> {
+    fs::remove_file(file).ok();
+    File::create_new(file)
 }
 
 /// A path as people type it, with `.`, `..` or a slash at either end, counted from the tree's root.

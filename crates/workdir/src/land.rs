@@ -49,6 +49,8 @@ pub struct Landing {
     /// What those lands do to each file.
     pub changes: Vec<Change>,
     pub skipped: Vec<Skipped>,
+    /// The files that were named, and go back to an older version.
+    pub gone_back: Vec<RepoPath>,
     /// Some or all of the files that others have changed since the last sync.
     pub missed: Vec<RepoPath>,
     /// Whether those kept it from landing.
@@ -163,7 +165,7 @@ impl WorkingCopy {
         recalled: Option<&Recall>,
         progress: Progress<'_>,
     ) -> Result<Result<Landing, Recall>> {
-        let Changes { files, skipped, .. } = self.changes_to_land(client, how).await?;
+        let (Changes { files, skipped, .. }, gone_back) = self.changes_to_land(client, how).await?;
         if how.branch.is_some() && !files.is_empty() && !how.dry_run {
             self.join(client).await?;
         }
@@ -179,7 +181,7 @@ impl WorkingCopy {
         let is_claimed = replaces_recalled && !is_parting;
         let parts_later = is_claimed && how.each_file && files.len() > 1;
         let how = &Land { each_file: how.each_file && !is_claimed, ..*how };
-        let mut landing = Landing { skipped, ..Landing::default() };
+        let mut landing = Landing { skipped, gone_back, ..Landing::default() };
         let mut land = self.succession(client, how, &files).await?;
         self.settle_merged(client, &files, how.scopes, &mut land).await?;
         land.leaves_claims_out = how.each_file && files.len() > 1 && !how.dry_run;
@@ -199,7 +201,7 @@ impl WorkingCopy {
             client.latest().await?;
         }
         let (current, moves) = (client.token(), self.moved_directories(&files, how.scopes)?);
-        landing.changes = files.clone();
+        landing.changes = files.iter().map(|it| self.as_listed(it)).collect();
         let (outcomes, mut left_out) = self.draft(client, how, &mut land, &current, &files, progress).await?;
         if !land.on_held_change.is_empty() {
             return Ok(Err(Recall::Of(land.on_held_change)));
@@ -285,7 +287,8 @@ impl WorkingCopy {
         self.send(client, Pending { replaces_recalled, ..pending }, parcel).await
     }
 
-    async fn changes_to_land(&mut self, client: &Client, how: &Land<'_>) -> Result<Changes> {
+    /// Also gives the named files that go back.
+    async fn changes_to_land(&mut self, client: &Client, how: &Land<'_>) -> Result<(Changes, Vec<RepoPath>)> {
         if self.state.is_pinned {
             fail!(
                 Invalid, "nothing has landed, as this copy is at an older cut, and a land would change the newest tree";
@@ -307,8 +310,11 @@ impl WorkingCopy {
         if let Some(path) = self.unmerged(&changes)?.first() {
             fail!(Invalid, "nothing has landed, as {path:?} still has conflict markers"; "merge it, and land again");
         }
-        self.refuse_going_back(&changes.files, how.scopes)?;
-        Ok(changes)
+        let gone_back = self.refuse_going_back(&changes.files, how)?;
+        if !self.switches(client) {
+            self.restore_returned(&mut changes.files)?;
+        }
+        Ok((changes, gone_back))
     }
 
     /// Adds the changes to `land`, a batch at a time. Much text is saved ahead in parts, and is never all in memory.

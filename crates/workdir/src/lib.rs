@@ -12,6 +12,7 @@ mod discard;
 mod dropped;
 mod flush;
 mod former;
+mod going_back;
 mod guesses;
 mod home;
 mod ignores;
@@ -20,11 +21,14 @@ mod index;
 mod land;
 mod linux;
 mod loose_ends;
+mod masks;
 mod merging;
 mod missed;
+mod mounted;
 mod moves;
 mod obstacles;
 mod open;
+mod outdated;
 mod overlap;
 mod own_git;
 mod pending;
@@ -33,6 +37,7 @@ mod rename;
 mod replaced;
 mod restored;
 mod resume;
+mod returned;
 mod saves;
 mod scan;
 mod scratch;
@@ -103,12 +108,14 @@ pub struct WorkingCopy {
     bases: Bases,
     git_rules: GitRules,
     lock: File,
+    /// Whether `.ogv` cannot be written, so that what a scan learns lasts only for this command.
+    is_read_only: bool,
 }
 
 impl WorkingCopy {
     fn of(home: Home, index: Index, lock: File, git_rules: GitRules) -> Result<Self> {
         let (tree, state, bases) = (Tree::open(&home.root)?, index.state()?, Bases::of(&home));
-        Ok(Self { home, tree, index, state, bases, git_rules, lock })
+        Ok(Self { home, tree, index, state, bases, git_rules, lock, is_read_only: false })
     }
 
     /// Whether anything was ever landed from here.
@@ -138,6 +145,10 @@ impl WorkingCopy {
 
     fn commit(&mut self, updates: &Updates, mut state: State) -> Result<()> {
         state.drop_unused();
+        if self.is_read_only && updates.is_empty() {
+            self.state = state;
+            return Ok(());
+        }
         self.index.commit(updates, &state)?;
         self.state = state;
         self.show_cut();
@@ -153,7 +164,7 @@ impl WorkingCopy {
     /// Call it once the index has the files whose contents were kept.
     fn tidy_bases(&self) {
         let tracked = || {
-            let mut hashes = self.former_hashes()?;
+            let mut hashes = [self.former_hashes()?, outdated::Outdated::of(&self.home).needed()?].concat();
             self.index
                 .for_each(&RepoPath::default(), |_, _, tracked| hashes.push(tracked.hash))
                 .map(|()| hashes)
@@ -164,9 +175,7 @@ impl WorkingCopy {
     fn staging(&self) -> Result<OwnedFd> {
         match self.tree.directory(&STAGING.into(), true)? {
             Some(handle) => {
-                // It holds local edits of files that may be private. Not every disk has permissions.
-                rustix::fs::fchmod(&handle, rustix::fs::Mode::RWXU | rustix::fs::Mode::SGID).ok();
-                access::pass_on_no_list(&handle);
+                access::make_private(&handle);
                 Ok(handle)
             }
             None => Err(sealed::damaged("`staged` is not a directory")),

@@ -3,7 +3,7 @@
 #![allow(unsafe_code)]
 
 use std::fs::File;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::LazyLock;
 
 /// What all programs have written, and no disk has yet.
@@ -62,6 +62,15 @@ pub fn has_writer(file: File) -> Option<bool> {
 #[cfg(not(target_os = "linux"))]
 pub fn has_writer(_: File) -> Option<bool> {
     Some(false)
+}
+
+/// Whether a file on this disk can change and keep its times. A disk in memory maps a page writable as soon as it is
+/// read, so a write through that mapping goes unnoticed.
+pub fn hides_writes(on_disk: impl AsFd) -> bool {
+    // tmpfs, ramfs and hugetlbfs.
+    const IN_MEMORY: [u32; 3] = [0x0102_1994, 0x8584_58F6, 0x9584_58F6];
+    cfg!(target_os = "linux")
+        && rustix::fs::fstatfs(on_disk).is_ok_and(|disk| IN_MEMORY.contains(&(disk.f_type as u32)))
 }
 
 /// As it was before this command wrote its first file.

@@ -13,16 +13,31 @@ use crate::tree::split;
 
 const HAS_WRITER: &str =
     "a program has it open for writing, and would go on writing to the old file; close it first";
+const MOUNTED: &str = "a mount hides it or keeps it from being replaced, as in a sandbox; sync outside that";
 
 /// The files that must be gone before each step, by its place among the verdicts.
 pub struct Obstacles(Vec<(usize, Vec<RepoPath>)>);
 
 impl WorkingCopy {
-    /// Also leaves each file that a program is writing.
+    /// Also leaves each file that a program is writing, or that no rename can reach.
     pub(crate) fn obstacles(&self, verdicts: &mut [(Candidate, Verdict)]) -> Result<Obstacles> {
         let arriving = verdicts.iter().filter_map(|(_, verdict)| Some(verdict.step()?.arriving()?.clone()));
         let tracked = self.index.get(arriving)?;
-        let look = |(at, (_, verdict)): (usize, &mut (Candidate, Verdict))| {
+        let own_mount = self.tree.mount_of(&".ogv".into());
+        let look = |(at, (candidate, verdict)): (usize, &mut (Candidate, Verdict))| {
+            // A file that a mount hides looks deleted, and so may have no step.
+            let forgets = matches!(verdict, Verdict::Record { tracked: None, .. } | Verdict::Step(_));
+            let place = candidate.here.iter().filter(|_| forgets).map(|here| &here.1);
+            let arriving = verdict.step().and_then(Step::arriving);
+            if place.chain(arriving).any(|path| self.tree.is_elsewhere(path, own_mount))
+                && verdict
+                    .step()
+                    .filter(|step| step.old.is_some() || candidate.here.is_none())
+                    .and_then(|step| self.mounted_place(step, own_mount))
+                    .is_none()
+            {
+                *verdict = Verdict::Leave(MOUNTED.into());
+            }
             let Some(step) = verdict.step() else { return Ok(None) };
             if step.old.as_ref().map_or(Ok(false), |old| self.tree.has_writer(&old.path))? {
                 *verdict = Verdict::Leave(HAS_WRITER.into());

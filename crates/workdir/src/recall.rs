@@ -10,7 +10,7 @@ use crate::changes::Change;
 use crate::index::Updates;
 use crate::loose_ends::Recalled;
 use crate::stage::Candidate;
-use crate::state::State;
+use crate::state::{Apart, State};
 use crate::tracked::{Tracked, hash_of};
 use crate::tree::{join, split};
 use crate::{Skipped, WorkingCopy};
@@ -96,10 +96,16 @@ impl WorkingCopy {
                 let (file, mut apart) =
                     (trail.file, state.apart.remove(&trail.file).expect("it has edits ahead"));
                 updates.extend(apart.place.clone().map(|place| (place, None)));
-                let Some((Entry { path, mode }, content)) = version else { continue };
+                apart.ahead.retain(|edit| !held[&file].contains(edit));
+                let Some((Entry { path, mode }, content)) = version else {
+                    // What is held restores it, so it counts as deleted again.
+                    state
+                        .apart
+                        .extend(apart.seen.map(|_| (file, Apart { place: None, moved_from: None, ..apart })));
+                    continue;
+                };
                 let hash = hash_of(&content);
                 self.bases.keep(&hash, content);
-                apart.ahead.retain(|edit| !held[&file].contains(edit));
                 earlier.push((apart, path, Tracked { file, mode, hash, stamp: None }));
             }
         }

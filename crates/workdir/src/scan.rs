@@ -13,6 +13,8 @@ use crate::Skipped;
 use crate::ignores::{Ignores, InGit};
 use crate::index::{Directory, Index, Pointer, Untracked};
 use crate::loose_ends::{Why, Withheld};
+use crate::masks;
+use crate::own_git::OwnGit;
 use crate::stamp::{DiskTime, Stamp};
 use crate::tracked::Tracked;
 use crate::tree::{self, Listed, Local, failed, join};
@@ -57,6 +59,11 @@ impl Wanted<'_> {
         self.named.iter().filter(|named| named.is_within(path) || path.is_within(named))
     }
 
+    /// Whether the user gave `path`, or one beneath it.
+    fn names(&self, path: &RepoPath) -> bool {
+        self.named.iter().any(|named| named.is_within(path))
+    }
+
     fn takes_even_ignored(&self, path: &RepoPath) -> bool {
         self.even_ignored && self.naming(path).next().is_some()
     }
@@ -82,6 +89,8 @@ const IGNORED: &str = "an ignore rule hides it; give --ignored to take it too";
 const SECRET: &str =
     "it looks like a secret, which history would keep for good; give --ignored to take it too";
 const BACKUP: &str = "it is named like a backup of an ignored file; ignore it too, or name it in `ogv land`";
+const NESTED: &str = "it is a working tree of Git's; ignore it, or name it in `ogv land`";
+const LINK: &str = "it is a link in place of an ignored directory; ignore it too, or name it in `ogv land`";
 
 /// A big directory is shared between threads in pieces of at least this many files.
 const PIECE: usize = 256;
@@ -144,7 +153,8 @@ impl<'a> Scan<'a> {
 
     fn compare(&self, handle: &OwnedFd, here: &Ignores, stored: Directory) -> Result<()> {
         let path = &here.directory;
-        let stamp = Stamp::of(&rustix::fs::fstat(handle).map_err(failed("read", path))?);
+        let stat = rustix::fs::fstat(handle).map_err(failed("read", path))?;
+        let (stamp, hides_writes) = (Stamp::of(&stat), here.tree.hides_writes(handle, &stat));
         let listing = (stored.stamp != Some(stamp)).then(|| tree::list(handle)).transpose();
         let listing = listing.map_err(failed("list", path))?;
         // Asking the listing, and not the disk, tells spellings apart where the disk folds them.
@@ -153,6 +163,13 @@ impl<'a> Scan<'a> {
                 .as_ref()
                 .is_none_or(|names| find(names, name).is_some_and(|it| it.is_directory == is_directory))
         };
+        let has_any = || {
+            stored.files.iter().any(|it| listed(it.0, false))
+                || stored.directories.iter().any(|it| listed(it.0, true))
+        };
+        if stored.is_tracked() && !has_any() && self.is_hidden(handle, b"", path) {
+            return self.skip(path.clone(), masks::HIDDEN);
+        }
         let mut record = stored;
         let mut renewed = false;
         if let Some(listing) = &listing {
@@ -175,8 +192,9 @@ impl<'a> Scan<'a> {
             renewed |= record.stamp.is_some();
         }
         let files = record.files.par_iter_mut().with_min_len(PIECE).filter(|file| self.wants(path, file.0));
-        let files = files
-            .map(|(name, tracked)| self.check(listed(name, false).then_some(handle), here, name, tracked));
+        let files = files.map(|(name, tracked)| {
+            self.check(listed(name, false).then_some(handle), here, name, tracked, hides_writes)
+        });
         renewed |= files.try_reduce(|| false, |a, b| Ok(a | b))?;
         if renewed {
             let encoded = codec::encode(&record);
@@ -213,29 +231,46 @@ impl<'a> Scan<'a> {
         here: &Ignores,
         name: &[u8],
         tracked: &mut Tracked,
+        hides_writes: bool,
     ) -> Result<bool> {
         let path = || join(&here.directory, name);
         let stat = handle.map(|handle| tree::stat(handle, name)).transpose();
         let stat = stat.map_err(|cause| failed("read", path())(cause))?.flatten();
+        if stat.as_ref().is_some_and(masks::is_device) {
+            return self.skip(path(), masks::DEVICE).map(|()| false);
+        }
         let Some((handle, local)) = handle.zip(stat.as_ref().and_then(Local::of)) else {
             self.found.lock().missing.push((path(), *tracked));
             return Ok(false);
         };
         let local = Local { mode: here.tree.mode(local.mode, tracked.mode), ..local };
-        if tracked.stamp == Some(local.stamp) && local.mode == tracked.mode {
+        if !hides_writes && tracked.stamp == Some(local.stamp) && local.mode == tracked.mode {
             return Ok(false);
         }
         let stamp = self.index.and_then(|(_, began)| local.stamp.settled(began));
         // Further writes through a mapping need not change its times.
-        let stamp = stamp.filter(|_| !tree::has_writer(handle, name));
+        let stamp = stamp.filter(|_| !hides_writes && !tree::has_writer(handle, name));
         let hash =
             tree::reader(handle, name, local.mode).and_then(tree::hash).map_err(failed("read", path()))?;
         if (hash, local.mode) != (tracked.hash, tracked.mode) {
+            if local.stamp.size == 0 && self.is_hidden(handle, name, &path()) {
+                return self.skip(path(), masks::HIDDEN).map(|()| false);
+            }
             self.found.lock().modified.push((path(), *tracked, local, hash));
             return Ok(false);
         }
         tracked.stamp = stamp;
         Ok(tracked.stamp.is_some())
+    }
+
+    /// Whether `path`, which has nothing left of what is tracked, may only be covered.
+    fn is_hidden(&self, parent: &OwnedFd, name: &[u8], path: &RepoPath) -> bool {
+        !path.0.is_empty() && !self.wanted.names(path) && masks::is_mount(parent, name)
+    }
+
+    fn skip(&self, path: RepoPath, reason: &str) -> Result<()> {
+        self.found.lock().skipped.push(Skipped { path, reason: reason.into() });
+        Ok(())
     }
 
     fn discover(&self, handle: &OwnedFd, here: &Ignores, other: &Untracked) -> Result<()> {
@@ -244,10 +279,7 @@ impl<'a> Scan<'a> {
         if self.index.is_some() && matches!(name, b".ogv" | b".git") {
             return Ok(());
         }
-        let skip = |path, reason: &str| {
-            self.found.lock().skipped.push(Skipped { path, reason: reason.into() });
-            Ok(())
-        };
+        let skip = |path, reason: &str| self.skip(path, reason);
         let is_guarded = self.index.is_some() && !self.wanted.takes_even_ignored(&path);
         if is_guarded {
             if here.ignores(&path, is_directory)? {
@@ -259,7 +291,7 @@ impl<'a> Scan<'a> {
                 return skip(path, why.reason());
             }
             if let Some(original) = secrets::backed_up(&path)
-                && !self.wanted.named.iter().any(|named| named.is_within(&path))
+                && !self.wanted.names(&path)
                 && here.ignores(&original, is_directory)?
             {
                 return skip(path, BACKUP);
@@ -279,6 +311,9 @@ impl<'a> Scan<'a> {
             if inner.as_ref().is_some_and(nested) {
                 return skip(path, "it is another working copy");
             }
+            if is_guarded && !self.wanted.names(&path) && OwnGit::at(&here.tree.locate(&path)).is_some() {
+                return skip(path, NESTED);
+            }
             if self.index.is_none()
                 && inner.as_ref().is_some_and(|inner| tree::list(inner).is_ok_and(|it| it.is_empty()))
             {
@@ -296,6 +331,13 @@ impl<'a> Scan<'a> {
         let Some(stat) = tree::stat(handle, name).map_err(failed("read", &path))? else { return Ok(()) };
         let Some(local) = Local::of(&stat) else { return skip(path, "it is a socket, pipe or device") };
         let local = Local { mode: here.tree.mode(local.mode, Mode::File), ..local };
+        if local.mode == Mode::Symlink
+            && is_guarded
+            && !self.wanted.names(&path)
+            && here.ignores(&path, true)?
+        {
+            return skip(path, LINK);
+        }
         let is_secret = (is_uncommitted || is_guarded && !self.wanted.named.contains(&path))
             && local.mode != Mode::Symlink
             && secrets::is_plain(&path, local.stamp.size, || tree::open_file(handle, name).ok()?);

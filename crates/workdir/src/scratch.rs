@@ -15,23 +15,26 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use ogv_client::{Snapshot, TreeToTest};
 use ogv_core::api::{Changed, Content, Listed};
-use ogv_core::{Entry, FileId, Mode, RepoPath, Result, Token};
-use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags};
+use ogv_core::{Entry, FileId, Hash, Mode, RepoPath, Result, Token};
+use rustix::fs::CWD;
 use rustix::io::Errno;
 
-use crate::blocking;
 use crate::checkout::{excuse, write_blob};
 use crate::stamp::{DiskTime, Stamp};
-use crate::tree::{self, Tree, failed, join, split};
+use crate::tree::{self, Local, Tree, failed, join, split};
+use crate::{blocking, linux, masks};
 
 type Files = BTreeMap<RepoPath, (FileId, Mode)>;
+
+/// A file's stamp, and its hash too on a disk where it can change and keep that.
+type Written = (Stamp, Option<Hash>);
 
 pub struct Scratch {
     root: PathBuf,
     /// The cut of the last tree's base, and the files there.
     base: Option<(Token, Files)>,
     /// The files on the disk that were written as that base has them.
-    plain: BTreeMap<RepoPath, Stamp>,
+    plain: BTreeMap<RepoPath, Written>,
     /// The second of the disk's clock in which it last wrote, and the files that it may have written in that second.
     recent: (i64, BTreeSet<RepoPath>),
     /// How many directories it has given up.
@@ -82,13 +85,16 @@ impl Scratch {
         }
         let mut fetched = base
             .fetch(missing.map(|(path, &(file, mode))| (file, Entry { path: path.clone(), mode })).collect());
-        let mut left_out = Vec::new();
+        let (mut left_out, hides_writes) = (Vec::new(), linux::hides_writes(&clock));
         while let Some(some) = fetched.try_next().await? {
             for (path, stamp) in
                 write(base, &tree, some.into_iter().map(|it| (it.entry, it.content)).collect()).await?
             {
                 match stamp {
-                    Ok(stamp) => _ = plain.insert(path, stamp),
+                    Ok(stamp) => {
+                        let hash = if hides_writes { tree.hash(&path)?.map(|it| it.1) } else { None };
+                        plain.insert(path, (stamp, hash));
+                    }
                     Err(cause) => left_out.push((path.clone(), excuse(cause, &path)?)),
                 }
             }
@@ -114,7 +120,7 @@ impl Scratch {
     }
 
     /// As [`swept`]. A test may leave what cannot be removed, such as a container's files.
-    async fn clear(&mut self, stamps: BTreeMap<RepoPath, Stamp>) -> Result<BTreeMap<RepoPath, Stamp>> {
+    async fn clear(&mut self, stamps: BTreeMap<RepoPath, Written>) -> Result<BTreeMap<RepoPath, Written>> {
         let root = self.root.clone();
         let sweep = move || swept(&root, &stamps).inspect_err(|_| _ = swept(&root, &BTreeMap::new()));
         if let Ok(kept) = blocking(sweep).await {
@@ -135,7 +141,7 @@ async fn moved_on(
     base: &Snapshot,
     since: Token,
     mut files: Files,
-    plain: &mut BTreeMap<RepoPath, Stamp>,
+    plain: &mut BTreeMap<RepoPath, Written>,
 ) -> Result<Files> {
     let changed: Vec<Changed> = base.changed(since, RepoPath::default()).try_collect().await?;
     for Entry { path, .. } in changed.iter().filter_map(|it| it.before.as_ref()) {
@@ -149,7 +155,7 @@ async fn moved_on(
 }
 
 /// Removes all beneath `root` but the files that still have these stamps, which it gives.
-fn swept(root: &Path, stamps: &BTreeMap<RepoPath, Stamp>) -> io::Result<BTreeMap<RepoPath, Stamp>> {
+fn swept(root: &Path, stamps: &BTreeMap<RepoPath, Written>) -> io::Result<BTreeMap<RepoPath, Written>> {
     if root.symlink_metadata().is_ok_and(|it| !it.is_dir()) {
         fs::remove_file(root)?;
     }
@@ -158,8 +164,7 @@ fn swept(root: &Path, stamps: &BTreeMap<RepoPath, Stamp>) -> io::Result<BTreeMap
     let (mut next, mut outcome) = (0, Ok(()));
     while let Some((directory, above)) = directories.get(next).cloned() {
         let mut sweep = || {
-            let found = rustix::fs::statx(CWD, &directory, AtFlags::SYMLINK_NOFOLLOW, StatxFlags::empty());
-            if found.is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)) {
+            if masks::is_mount(CWD, directory.as_os_str().as_bytes()) {
                 return Err(Errno::BUSY.into());
             }
             // Some tools leave directories that cannot be written.
@@ -169,9 +174,7 @@ fn swept(root: &Path, stamps: &BTreeMap<RepoPath, Stamp>) -> io::Result<BTreeMap
                 let (file, path) = (entry.path(), join(&above, entry.file_name().as_bytes()));
                 match stamps.get(&path) {
                     _ if entry.file_type()?.is_dir() => directories.push((file, path)),
-                    Some(&stamp) if stamp == Stamp::of(&rustix::fs::lstat(&file)?) => {
-                        _ = kept.insert(path, stamp)
-                    }
+                    Some(&written) if is_as_written(&file, written)? => _ = kept.insert(path, written),
                     _ => fs::remove_file(file)?,
                 }
             }
@@ -182,6 +185,15 @@ fn swept(root: &Path, stamps: &BTreeMap<RepoPath, Stamp>) -> io::Result<BTreeMap
     // Only the empty ones go.
     directories[1..].iter().rev().for_each(|(directory, _)| _ = fs::remove_dir(directory));
     outcome.map(|()| kept)
+}
+
+fn is_as_written(file: &Path, (stamp, hash): Written) -> io::Result<bool> {
+    let stat = rustix::fs::lstat(file)?;
+    let has = |hash, local: Local| {
+        tree::reader(CWD, file.as_os_str().as_bytes(), local.mode).and_then(tree::hash).map(|it| it == hash)
+    };
+    Ok(stamp == Stamp::of(&stat)
+        && hash.zip(Local::of(&stat)).map_or(Ok(true), |(hash, local)| has(hash, local))?)
 }
 
 async fn write(

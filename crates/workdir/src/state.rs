@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::loose_ends::{Dropped, Missed, Recalled, Settles, Withheld};
 use crate::step::Step;
+use crate::tracked::Tracked;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct State {
@@ -51,6 +52,12 @@ pub struct State {
     /// Whether each file is known to be as its cut has it. Replicas of release 0.4 and earlier could differ.
     #[serde(skip)]
     pub is_compared: bool,
+    /// The files whose deletes have landed from here since the last sync, as they were.
+    #[serde(skip)]
+    pub deleted: BTreeMap<RepoPath, Tracked>,
+    /// The staging directory of each step that is taken on another mount than that of `.ogv`.
+    #[serde(skip)]
+    pub staged_on_mounts: BTreeMap<FileId, RepoPath>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -98,7 +105,7 @@ impl State {
     /// The fields that Serde skips follow the others, in the order of the releases that brought them.
     pub fn encode(&self) -> Vec<u8> {
         let bytes = codec::encode(&(self, (&self.guessed, &self.recalled.yielded), &self.dropped));
-        codec::append(&(&self.branching, self.is_compared), bytes)
+        codec::append(&(&self.branching, self.is_compared, &self.deleted, &self.staged_on_mounts), bytes)
     }
 
     /// What an earlier release wrote ends sooner.
@@ -113,6 +120,7 @@ impl State {
         state.dropped = next(&mut rest)?;
         state.branching = next(&mut rest)?;
         state.is_compared = next(&mut rest)?;
+        (state.deleted, state.staged_on_mounts) = next(&mut rest)?;
         codec::decode(rest).map(|()| state)
     }
 
@@ -168,7 +176,8 @@ impl State {
             self.tokens.extend(apart.seen.zip(token));
             self.branching.former.insert(apart.version(file), branch);
         }
-        (self.branching.name, self.dropped) = (to.map(Into::into), BTreeMap::new());
+        (self.branching.name, self.dropped, self.deleted) =
+            (to.map(Into::into), BTreeMap::new(), BTreeMap::new());
     }
 
     /// The name for `token` in [`Apart::seen`].
@@ -194,6 +203,8 @@ impl State {
 
     pub fn drop_unused(&mut self) {
         self.guessed.retain(|file| self.apart.get(file).is_some_and(|apart| apart.moved_from.is_some()));
+        let is_gone = |apart: &Apart| apart.place.is_none() && apart.seen.is_some() && apart.ahead.is_empty();
+        self.deleted.retain(|_, was| self.apart.get(&was.file).is_some_and(is_gone));
         let used: BTreeSet<Hash> = self.apart.values().filter_map(|apart| apart.seen).collect();
         self.tokens.retain(|name, _| used.contains(name));
         if !self.branching.former.is_empty() {

@@ -172,6 +172,7 @@ impl WorkingCopy {
             | together.leave_companions(self, exact, &mut verdicts).await?
         {}
         self.note_lost_markers(&verdicts)?;
+        self.note_outdated(&verdicts, switches)?;
         let settles = self.settles_after(&verdicts);
         let (mut kept, mut left) = (Vec::new(), Vec::new());
         let bring = || {

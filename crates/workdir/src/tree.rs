@@ -42,6 +42,8 @@ pub struct Tree {
     path: PathBuf,
     /// Whether the disk calls every file executable, as those made for Windows do.
     loses_modes: bool,
+    /// The root's device, and what [`linux::hides_writes`] says of it.
+    disk: (u64, bool),
     /// On a disk that folds case, the paths known to be there in exactly that spelling.
     spellings: Option<Mutex<FxHashSet<RepoPath>>>,
 }
@@ -56,14 +58,16 @@ impl Tree {
         let folds = fs::statat(&root, ".OGV", AtFlags::SYMLINK_NOFOLLOW).is_ok();
         let probe = stat(&root, b".ogv/lock").ok().flatten().as_ref().and_then(Local::of);
         let loses_modes = probe.is_some_and(|lock| lock.mode == Mode::Executable) && !keeps_modes(&root);
-        Ok(Self { root, path: path.into(), loses_modes, spellings: folds.then(Mutex::default) })
+        let disk =
+            (fs::fstat(&root).map_err(failed("open", path.display()))?.st_dev, linux::hides_writes(&root));
+        Ok(Self { root, disk, path: path.into(), loses_modes, spellings: folds.then(Mutex::default) })
     }
 
     /// The tree in one of its directories, which is made if it is missing.
     pub fn beneath(&self, path: &RepoPath) -> Result<Self> {
         let root = self.directory(path, true)?.ok_or_else(|| failed("open", path)(Errno::NOTDIR))?;
         let spellings = self.folds_case().then(Mutex::default);
-        Ok(Self { root, path: self.locate(path), loses_modes: self.loses_modes, spellings })
+        Ok(Self { root, disk: self.disk, path: self.locate(path), loses_modes: self.loses_modes, spellings })
     }
 
     /// For calls that take no handle. They must only look.
@@ -73,6 +77,11 @@ impl Tree {
 
     pub fn folds_case(&self) -> bool {
         self.spellings.is_some()
+    }
+
+    /// As [`linux::hides_writes`], with no call unless the directory is on another disk than the root.
+    pub fn hides_writes(&self, directory: &OwnedFd, stat: &Stat) -> bool {
+        if stat.st_dev == self.disk.0 { self.disk.1 } else { linux::hides_writes(directory) }
     }
 
     pub fn loses_modes(&self) -> bool {

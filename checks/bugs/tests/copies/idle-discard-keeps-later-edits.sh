@@ -9,5 +9,5 @@ up; mkdir base; lines a > base/a.txt; lines b > base/b.txt; need ogv import base
 cd "$T/ada"; sed -i 's/b4/b4\nDEBUG/' b.txt; need ogv land -m 'Add a line'
 cd "$T/bob"; need ogv sync --discard a.txt; need grep DEBUG b.txt
 sed -i '/DEBUG/d; s/b8/BOB/' b.txt; meant=$(paste -sd' ' b.txt)
-need ogv land -m 'Remove that line'; cat "$T/out"; need ogv sync
+need ogv land -m 'Remove that line' b.txt; cat "$T/out"; need ogv sync
 expect "tree $(tree b.txt); disk $(paste -sd' ' b.txt)" "tree $meant; disk $meant"

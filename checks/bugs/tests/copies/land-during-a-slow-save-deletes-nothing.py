@@ -2,8 +2,6 @@
 Wrong: the first land deletes the file for everyone, and its lines then have a new author. Right: they keep theirs.
 `CONTROL=1` ends the save before the first land."""
 
-# Known issue: A land takes a file for deleted if a saving tool leaves it missing for over 200 ms, with no backup beside it. [wrong answer]
-
 from single import *
 
 serve()

@@ -4,6 +4,6 @@ up; mkdir git; need g init -b main; lines l > git/f; commit; need ogv git import
 cd ada; sed -i 's/l2/ada/' f; need ogv land -m Edit; cd ..; need ogv git export git
 if [ -z "$CONTROL" ]; then sed -i 's/l2/gil/' git/f; commit; need ogv git import git; need ogv decide $(conflicts) --drop; fi
 sed -i 's/l7/l7\nnew/' git/f; commit; need ogv git import git
-cd ada; need ogv sync; sed -i '/new/d' f; need ogv land -m Delete; said Landed; cd ..
+cd ada; need ogv sync; sed -i '/new/d' f; need ogv land -m Delete f; said Landed; cd ..
 need g merge -X theirs ogv; show ogv git import git
 expect "$(tree f) [$(conflicts)]" "l1 ada l3 l4 l5 l6 l7 l8 l9 []"

@@ -93,7 +93,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
 }
 
 async fn local(cx: &Context, scopes: &[RepoPath]) -> Result<Vec<FileDiff>> {
-    let mut copy = cx.working_copy().await?;
+    let mut copy = cx.working_copy_to_show()?;
     copy.check_known(scopes)?;
     let (mut survey, mut client) = (copy.survey(scopes, false)?, None);
     if survey.may_hide_moves {

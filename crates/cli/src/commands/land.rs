@@ -65,6 +65,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let (scopes, read) =
         (cx.paths(&args.paths)?, args.if_unchanged.map(|paths| cx.paths(&paths)).transpose()?);
     let mut copy = cx.working_copy().await?;
+    copy.refuse_nested_git(&std::env::current_dir()?)?;
     copy.check_known(&scopes)?;
     copy.check_known(read.as_deref().unwrap_or_default())?;
     let client = cx.connect_for(&copy).await?.with_labels(args.labels.map());
@@ -81,7 +82,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         branch: args.branch.as_deref(),
     };
     let was_on = copy.branch().map(String::from);
-    let Landing { resent, landed, apart, changes, skipped, missed, is_refused, withdrawn, .. } =
+    let Landing { resent, landed, apart, changes, skipped, gone_back, missed, is_refused, withdrawn, .. } =
         copy.land(&client, &how, &follow(&progress("Landing"))).await?;
     warn_skipped("skipped", &skipped);
     if copy.branch() != was_on.as_deref() && !cx.json {
@@ -118,6 +119,9 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             json!({"op": null, "token": client.token().to_string(), "conflicts": [], "held": false});
         return cx.print(&nothing, |out| Ok(writeln!(out, "Nothing to land")?));
     };
+    if !gone_back.is_empty() {
+        warn(&format!("this takes back what an earlier sync or land did to {}", named(&gone_back)));
+    }
     let ending = if args.fail_if_held && landed.held { Err(Held.into()) } else { Ok(()) };
     if cx.json {
         let paths = Vec::from_iter(missed.iter().map(ToString::to_string));

@@ -49,7 +49,7 @@ struct Fates {
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let scopes = cx.paths(&args.paths)?;
-    let mut copy = cx.working_copy().await?;
+    let mut copy = cx.working_copy_to_show()?;
     copy.check_known(&scopes)?;
     let (unconfirmed, is_pinned) = (copy.unconfirmed()?, copy.is_pinned());
     let asks = !args.offline && (cx.json || !args.short) && (copy.has_landed() || copy.branch().is_some());

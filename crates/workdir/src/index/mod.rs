@@ -31,6 +31,12 @@ pub struct Directory<'a> {
     pub listed_at: DiskTime,
 }
 
+impl Directory<'_> {
+    pub fn is_tracked(&self) -> bool {
+        !self.files.is_empty() || !self.directories.is_empty()
+    }
+}
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Untracked<'a> {
     pub name: &'a [u8],
@@ -87,10 +93,14 @@ impl Index {
         Records::open(file, true).map(Self)
     }
 
+    pub fn open_to_read(file: &Path) -> Result<Self> {
+        Records::open(file, false).map(Self)
+    }
+
     /// The state of the last commit. It needs no lock, as no record is ever overwritten.
     pub fn peek(file: &Path) -> Result<State> {
         // The header may be read just as it is written.
-        Self(Records::open(file, false).or_else(|_| Records::open(file, false))?).state()
+        Self::open_to_read(file).or_else(|_| Self::open_to_read(file))?.state()
     }
 
     /// Prepares a new index, and puts it at `file` once `ready` has succeeded.
@@ -223,8 +233,7 @@ fn rewrite(
     record.directories = directories.into_iter().filter_map(|(name, at)| Some((name, at?))).collect();
     record.stamp = record.stamp.filter(|_| same_names);
     old.iter().for_each(|old| batch.retire(old.1));
-    Ok((!record.files.is_empty() || !record.directories.is_empty())
-        .then(|| batch.add(&codec::encode(&record))))
+    Ok(record.is_tracked().then(|| batch.add(&codec::encode(&record))))
 }
 
 #[cfg(test)]

@@ -6,12 +6,13 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use ogv_core::{Error, Result};
 use serde::{Deserialize, Serialize};
 
+use crate::home::create_own;
 use crate::sealed::{damaged, seal, unseal};
 use crate::tree::failed;
 
@@ -117,8 +118,7 @@ impl Records {
         let (header, new) = (batch.header(roots), path.with_extension("new"));
         let start = header.encode();
         batch.bytes[..start.len()].copy_from_slice(&start);
-        let file = File::options().read(true).write(true).create(true).truncate(true).open(&new);
-        let file = file.map_err(unwritable)?;
+        let file = create_own(&new).map_err(unwritable)?;
         file.write_all_at(&batch.bytes, 0).and_then(|()| file.sync_data()).map_err(unwritable)?;
         ready()?;
         fs::rename(new, path).map_err(unwritable)?;
@@ -144,10 +144,10 @@ impl Records {
         Ok(record)
     }
 
-    /// It starts a new file once half of this one is dead.
+    /// It starts a new file once half of this one is dead, or if another link makes it another working copy's too.
     pub fn batch(&self) -> Batch {
         let Header { end, dead, .. } = self.header;
-        if dead > self.bytes() + SLACK {
+        if dead > self.bytes() + SLACK || !self.file.metadata().is_ok_and(|it| it.nlink() == 1) {
             Batch::first()
         } else {
             Batch { start: end, bytes: Vec::new(), dead }

@@ -274,7 +274,7 @@ fn what_is_held_or_dropped_has_changed_nothing() {
 
     ann.ok(&["sync"]);
     cat.put("use", "c cat d").land();
-    let landed = ann.put("other", "o").json(&["land", "-m", "Beside", "--if-unchanged"]);
+    let landed = ann.put("other", "o").json(&["land", "-m", "Beside", "other", "--if-unchanged"]);
     assert_eq!(landed["others_changed"].to_string(), "[]");
     assert_eq!(cat.json(&["sync"])["held"], serde_json::json!(["use"]));
 }

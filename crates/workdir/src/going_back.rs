@@ -1,0 +1,153 @@
+//! Keeps a land from taking back work because an older version of a file has come back. Such a file lands only if it is named.
+
+use std::ops::Range;
+
+use ogv_core::api::Content;
+use ogv_core::{Hash, RepoPath, Result, fail};
+use rayon::prelude::*;
+use rustc_hash::FxHashMap;
+
+use crate::changes::Change;
+use crate::outdated::{Key, Outdated, TEXTS, is_made_from};
+use crate::stage::{Candidate, Verdict};
+use crate::{Land, WorkingCopy};
+
+/// How many paths a refusal names.
+const NAMED: usize = 8;
+/// The versions that every edit is compared with. One would not do, as the last sync may have undone the one before.
+const NEWEST: usize = 2;
+/// The files whose texts are in memory together.
+const AT_ONCE: usize = 4096;
+
+/// `None` unless the change has bytes that may be old.
+fn key_of(change: &Change) -> Option<Key> {
+    let now = change.now.as_ref().filter(|_| change.changes_bytes())?;
+    Some(change.was.as_ref().map_or(Key::of_path(&now.entry.path), |was| Key::of_file(was.tracked.file)))
+}
+
+impl WorkingCopy {
+    /// Call it before a sync takes its steps. Who merges a clash, or held or stuck lines, may well choose the older side.
+    pub(crate) fn note_outdated(&self, verdicts: &[(Candidate, Verdict)], switches: bool) -> Result<()> {
+        let replaced = |(candidate, verdict): &(Candidate, Verdict)| {
+            let is_plain =
+                candidate.trouble.is_none() && candidate.decided.is_none() && candidate.stuck.is_none();
+            let (was, path) = candidate.here.as_ref().filter(|_| is_plain)?;
+            let key = match &verdict.step()?.new {
+                Some((_, new)) if new.hash != was.hash => Key::of_file(candidate.file),
+                // Only a delete can be taken back: not a held new file, nor one that another branch lacks.
+                None if !switches && self.state.seen(was.file).is_some() => Key::of_path(path),
+                _ => return None,
+            };
+            Some((key, was.hash))
+        };
+        Outdated::of(&self.home).note(verdicts.iter().filter_map(replaced))
+    }
+
+    /// Refuses changes that go back, unless they are named, and gives the paths of those. A directory counts if it has no
+    /// other change, and no edit of an outdated version.
+    pub(crate) fn refuse_going_back(&self, changes: &[Change], how: &Land) -> Result<Vec<RepoPath>> {
+        let (origins, by_git) = (self.outdated_origins(changes)?, self.put_back_by_git(changes)?);
+        let (mut back, mut edited) = (Vec::new(), Vec::new());
+        for ((change, origins), by_git) in changes.iter().zip(&origins).zip(by_git) {
+            let (goes_back, hash) =
+                (by_git || !origins.is_empty(), change.now.as_ref().and_then(|now| now.hash));
+            back.extend(goes_back.then_some(change));
+            let has_edit = !origins.is_empty() && hash.is_some_and(|it| !origins.contains(&it));
+            edited.extend((!goes_back || has_edit).then_some(change));
+        }
+        let gone_back = Vec::from_iter(back.iter().map(|it| it.path().clone()));
+        back.retain(|change| !change.entries().any(|it| how.scopes.contains(&it.path)));
+        let is_within = |change: &Change, scope| change.entries().any(|it| it.path.is_within(scope));
+        for scope in how.scopes.iter().filter(|scope| !scope.0.is_empty()) {
+            if !back.is_empty() && !edited.iter().any(|it| is_within(it, scope)) {
+                back.retain(|it| !is_within(it, scope));
+            }
+        }
+        if !back.is_empty() {
+            let mut paths = Vec::from_iter(back.iter().take(NAMED).map(|it| format!("{:?}", it.path())));
+            paths.extend((back.len() > NAMED).then(|| format!("and {} more", back.len() - NAMED)));
+            fail!(
+                Invalid,
+                "nothing has landed, as this takes back what an earlier sync or land did to {}, as a stale editor, a backup or `git checkout` would",
+                paths.join(", ");
+                "`ogv diff PATH` shows it, and `ogv sync --discard PATH` throws the file's changes away; if you mean it, name each in `ogv land`"
+            );
+        }
+        // What the user has gone back to on purpose is outdated no longer.
+        let meant = changes.iter().zip(origins).filter(|_| !how.dry_run);
+        let meant =
+            meant.flat_map(|(it, origins)| origins.into_iter().filter_map(|hash| Some((key_of(it)?, hash))));
+        Outdated::of(&self.home).forget(meant).map(|()| gone_back)
+    }
+
+    /// For each change, the versions that syncs have replaced and that it goes back to.
+    fn outdated_origins(&self, changes: &[Change]) -> Result<Vec<Vec<Hash>>> {
+        let versions = Outdated::of(&self.home).versions(changes.iter().filter_map(key_of))?;
+        let mut suspects = Vec::from_iter(changes.iter().map(|change| Suspect {
+            change,
+            outdated: key_of(change).map_or(&[][..], |key| &versions[&key]),
+            origins: Vec::new(),
+            is_current: false,
+        }));
+        // An ordinary edit keeps what the last syncs have brought, so no older text is read for it.
+        for ages in [0..NEWEST, NEWEST..TEXTS] {
+            let open = suspects.iter_mut().filter(|it| !it.is_current && it.outdated.len() > ages.start);
+            for some in Vec::from_iter(open).chunks_mut(AT_ONCE) {
+                let kept = self.bases.find(some.iter().flat_map(|it| it.wanted(&ages)));
+                some.par_iter_mut().try_for_each(|it| self.compare_texts(it, &ages, &kept))?;
+            }
+        }
+        let with_equal = |Suspect { change, outdated, mut origins, .. }| {
+            if let Some(now) = change.now.as_ref().filter(|_| !outdated.is_empty()) {
+                let hash = if now.hash.is_some() {
+                    now.hash
+                } else {
+                    self.tree.hash(&now.entry.path)?.map(|it| it.1)
+                };
+                origins.extend(hash.filter(|it| outdated.contains(it)));
+            }
+            Ok(origins)
+        };
+        suspects.into_iter().map(with_equal).collect()
+    }
+
+    fn compare_texts(
+        &self,
+        suspect: &mut Suspect,
+        ages: &Range<usize>,
+        kept: &FxHashMap<Hash, Content>,
+    ) -> Result<()> {
+        let text_of =
+            |hash: &Hash| if let Some(Content::Text(text)) = kept.get(hash) { Some(text) } else { None };
+        if let Change { was: Some(was), now: Some(now) } = suspect.change
+            && let Some(base) = text_of(&was.tracked.hash)
+            && let Some(text) = self.text(now)?
+        {
+            suspect.is_current = true;
+            for hash in suspect.outdated.iter().take(ages.end).skip(ages.start) {
+                let is_origin = text_of(hash).and_then(|former| is_made_from(former, base, &text));
+                suspect.is_current &= is_origin == Some(false);
+                suspect.origins.extend((is_origin == Some(true)).then_some(hash));
+            }
+        }
+        Ok(())
+    }
+}
+
+struct Suspect<'a> {
+    change: &'a Change,
+    /// Newest first.
+    outdated: &'a [Hash],
+    /// Those that it is an edit of.
+    origins: Vec<Hash>,
+    /// Whether it has some of what replaced each version that it was compared with.
+    is_current: bool,
+}
+
+impl Suspect<'_> {
+    /// The texts that it takes to compare it with the versions of these ages.
+    fn wanted(&self, ages: &Range<usize>) -> Vec<Hash> {
+        let some = self.outdated.iter().take(ages.end).skip(ages.start).copied();
+        self.change.was.as_ref().map_or(Vec::new(), |was| some.chain([was.tracked.hash]).collect())
+    }
+}

@@ -6,10 +6,8 @@ Area: Branches and review
 
 **Cause.** An edit was cut up by the size of its text and spans, without its credits.
 
-**Fix.** None yet. With the credits counted in `Packer`, no part was refused, but the node gave no answer to the merge within 30 seconds. Why was not found. A quick refusal is better than that, so the attempt was taken out.
+**Fix.** `Packer` counts the credits. A first try at that was taken out, as the node then gave no answer within 30 seconds, and reading found no cause. A profile did: `apply_from` asked for each line of the file whether any of the edit's pieces is a copy, which was 92% of the client's time and 78% of the node's. It now asks once.
 
-**Test.** `checks/bugs/tests/branches/merge-of-very-many-insertions-is-cut-to-size.py`, which is expected to fail.
+**Test.** `checks/bugs/tests/branches/merge-of-very-many-insertions-is-cut-to-size.py`, `checks/bugs/tests/branches/protected-merge-of-many-insertions-is-confirmed.py`.
 
 **Cost.** None.
-
-**Also open.** The time of such a merge grows with the square of its insertions. In a protected file, the tester timed 30,000 at 10 to 12 seconds, against 4 to 6 at `cc6d4fb0`. One run of 90,000 ended unconfirmed, where that commit took 90 seconds. Reading `branch/net.rs` and `predict.rs` gave no cause, and nothing was profiled. It has no script.

@@ -88,7 +88,8 @@ fn apply_from(view: &mut FileView, source: Source, edit: &Edit) -> Result<()> {
         fail!(Invalid, "the change was made against another version of {:?}", view.last_entry.path);
     };
     let old = if places.is_empty() { Vec::new() } else { lines_of(view, &view.lines) };
-    let copies = old.iter().filter(|_| edit.pieces().any(|it| matches!(it, Piece::Copy(_))));
+    let has_copies = edit.pieces().any(|it| matches!(it, Piece::Copy(_)));
+    let copies = old.iter().filter(|_| has_copies);
     let by_origin = FxHashMap::from_iter(
         copies.filter_map(|line| Some(((view.source(line.copy?.0).edit, line.copy?.1), line))),
     );

@@ -1,5 +1,7 @@
 //! Cuts an edit that is too large for one operation into several.
 
+use std::collections::BTreeSet;
+
 use ogv_core::{Credit, Edit, EditId, Hunk, Piece, Span, Terms, count_lines, limits};
 
 /// What one edit may hold: bytes, roughly as encoded; lines of text; runs, each of which may need a parent; gaps
@@ -8,7 +10,11 @@ const ROOM: Size =
     Size { bytes: 6 << 20, lines: 1_000_000, runs: 60_000, spanned: 1 << 23, copied: COPY_BYTES };
 /// Text and runs are cut into pieces of about this size, before they are packed.
 const TEXT_BYTES: usize = 256 << 10;
+/// Nor has a piece of text more lines, as each may have a credit.
+const TEXT_LINES: usize = 1 << 15;
 const SPAN: u32 = 1 << 20;
+/// What one credit weighs.
+const CREDIT_BYTES: usize = 80;
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Size {
@@ -30,8 +36,9 @@ pub fn outgrows_an_edit(text: &[u8]) -> bool {
 impl Size {
     pub fn of(edit: &Edit, scale: Scale) -> Self {
         let spans = edit.hunks().iter().flat_map(|hunk| &hunk.spends).map(Size::of_span);
-        let named = edit.settles().len() + edit.keeps().len() + edit.terms().credits.len() * 2;
-        let bytes = 24 + 40 * named + edit.entry().map_or(0, |entry| entry.path.0.len());
+        let named = 40 * (edit.settles().len() + edit.keeps().len());
+        let credits = CREDIT_BYTES * edit.terms().credits.len();
+        let bytes = 24 + named + credits + edit.entry().map_or(0, |entry| entry.path.0.len());
         edit.pieces()
             .map(|piece| Size::of_piece(piece, scale))
             .chain(spans)
@@ -101,7 +108,9 @@ pub(crate) fn split(edit: Edit, parents: usize, scale: Scale) -> Vec<Link> {
     {
         return vec![Link { edit, continues: false }];
     }
-    let mut packer = Packer { parents, scale, packs: vec![Pack::default()], size: Size::default() };
+    let credited = BTreeSet::from_iter(edit.terms().credits.iter().map(|credit| credit.first));
+    let mut packer =
+        Packer { parents, scale, credited, line: 0, packs: vec![Pack::default()], size: Size::default() };
     match &edit {
         Edit::Create { content, .. } => {
             packer.add(&Hunk { spends: Vec::new(), lines: Vec::from_iter(content.clone()) })
@@ -163,6 +172,10 @@ struct Pack {
 struct Packer<'a> {
     scale: Scale<'a>,
     parents: usize,
+    /// The lines of the edit at which a credit begins.
+    credited: BTreeSet<u32>,
+    /// How many of its lines have been packed.
+    line: u32,
     packs: Vec<Pack>,
     /// Of the last pack.
     size: Size,
@@ -173,6 +186,7 @@ impl Packer<'_> {
     fn add(&mut self, hunk: &Hunk) {
         let lines = hunk.lines.iter().map(|piece| Size::of_piece(piece, self.scale));
         let sizes = hunk.spends.iter().map(Size::of_span).chain(lines);
+        let sizes = sizes.chain([self.credits_of_next(hunk.lines.iter().map(Piece::line_count).sum())]);
         if !sizes.fold(self.size, Size::plus).fits(self.parents) && self.size.bytes > 0 {
             self.begin(false);
         }
@@ -185,8 +199,15 @@ impl Packer<'_> {
             self.room_for(Size::of_span(&span)).spends.push(span);
         }
         for piece in hunk.lines.iter().flat_map(pieces) {
-            self.room_for(Size::of_piece(&piece, self.scale)).lines.push(piece);
+            let size = Size::of_piece(&piece, self.scale).plus(self.credits_of_next(piece.line_count()));
+            self.line += piece.line_count();
+            self.room_for(size).lines.push(piece);
         }
+    }
+
+    fn credits_of_next(&self, lines: u32) -> Size {
+        let credits = self.credited.range(self.line..self.line + lines).count();
+        Size { bytes: CREDIT_BYTES * credits, ..Size::default() }
     }
 
     fn begin(&mut self, continues: bool) {
@@ -217,7 +238,9 @@ fn pieces(piece: &Piece) -> Vec<Piece> {
             let (mut rest, mut pieces) = (text.clone(), Vec::new());
             while !rest.is_empty() {
                 let beyond = rest.get(TEXT_BYTES..).and_then(|beyond| memchr::memchr(b'\n', beyond));
-                pieces.push(Piece::Text(rest.split_to(beyond.map_or(rest.len(), |at| TEXT_BYTES + at + 1))));
+                let end = beyond.map_or(rest.len(), |at| TEXT_BYTES + at + 1);
+                let last = memchr::memchr_iter(b'\n', &rest[..end]).nth(TEXT_LINES - 1);
+                pieces.push(Piece::Text(rest.split_to(last.map_or(end, |at| at + 1))));
             }
             pieces
         }

@@ -1,4 +1,3 @@
-# Known issue: A branch that inserts about 90,000 separate lines, 6 MB in all, into one file cannot be merged, as a part of the merge is too large. Land it on several branches. [broken promise]
 """In eight works, a branch puts a new line after each of a file's 90,000.
 Wrong: `submit` is refused, as an operation has over 8 MiB. Right: it is merged. CONTROL=1 adds as many bytes in 900 places."""
 

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use axum::Json;
-use ogv_client::{Choice, Client, Landed, Lost, Seen};
-use ogv_core::{ConflictId, Result, error, fail};
+use ogv_client::{BranchStatus, Choice, Client, Landed, Lost, Seen};
+use ogv_core::{Code, ConflictId, Error, Result, error, fail};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::json;
@@ -69,12 +69,29 @@ pub async fn decide(
         // Whoever has closed it meanwhile would only get a rival decision.
         client.latest().await?;
         if let Err(error) = client.find_conflict(&id.to_string()).await {
-            let closed = error!(NotFound, "this conflict is no longer open"; "the file's history shows how it was decided");
-            return Err(if error.retryable() { error } else { closed });
+            return Err(if error.code == Code::NotFound { gone(&client).await? } else { error });
         }
         client.choose(&seen, choice, message.trim()).await
     })
     .await
+}
+
+/// Says no more than is known of a conflict that is not found.
+async fn gone(client: &Client) -> Result<Error> {
+    let status = match client.branch_name() {
+        Some(name) => client.branch(name).await?.status,
+        None => BranchStatus::Open,
+    };
+    Ok(match status {
+        BranchStatus::Open => error!(
+            NotFound, "this conflict is no longer open";
+            "someone has decided it or undone a side, which the file's history shows"
+        ),
+        BranchStatus::Merged | BranchStatus::Held => {
+            error!(NotFound, "this conflict is no longer open, as its branch was merged")
+        }
+        BranchStatus::Closed => error!(NotFound, "this conflict is no longer open, as its branch was closed"),
+    })
 }
 
 pub async fn resend(session: Shared, Json(Named { id }): Json<Named>) -> Answer {

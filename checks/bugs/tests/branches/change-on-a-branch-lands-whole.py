@@ -1,4 +1,3 @@
-# Known issue: On a branch, a change to several files is held only in the contested one. Dropping the held edit leaves the other half, which is then merged. [broken promise]
 """On a branch, Bob renames a function and its caller in one change. Ada has just changed the function's line there.
 She drops what is held, and submits the branch.
 Wrong: main gets the renamed caller, and not the renamed function.

@@ -157,6 +157,7 @@ impl Snapshot {
             () => ConflictKind::Contended(TrackKind::Name),
         };
         contenders.iter_mut().for_each(|it| it.sides.retain(|_| has_sides));
+        Box::pin(contest.name_other_files(&mut contenders)).await?;
         let id = conflict_id(contest.at.name(), contest.id);
         let seen = Seen::outline(id, contest.at.token().clone(), contest.id);
         Ok(Conflict {

@@ -75,7 +75,7 @@ impl Client {
                 Box::pin(contest.around_rival(kept)).await?.map(|it| OnClash::OursAgainst(it.into()))
             }
         };
-        let heir = contest.heir().await?;
+        let (heir, dropped) = (contest.heir().await?, contest.dropped_by(&choice, kept));
         match contest.stuck.is_empty() {
             true => decide_path(&contest, &latest, choice, &mut draft).await,
             false => decide_stuck(&contest, choice, (kept, keeping), heir.as_ref(), &mut draft).await,
@@ -89,6 +89,7 @@ impl Client {
         }
         Box::pin(self.follow_moves(&contest, &mut draft)).await?;
         Box::pin(refuse_evicting(&latest, contest.id, &draft)).await?;
+        Box::pin(self.drop_whole(plan, (&contest, &latest), &dropped, &mut draft)).await?;
         self.add_to_plan(
             plan,
             draft,

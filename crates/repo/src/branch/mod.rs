@@ -26,6 +26,7 @@ mod reach;
 mod renewed;
 mod report;
 mod rivals;
+mod rest_of_change;
 mod search;
 mod stuck;
 mod too_late;

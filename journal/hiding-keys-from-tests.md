@@ -2,25 +2,37 @@
 
 A test runs a branch's code as the user who signs its result. A tester showed that such a test [could copy the key](bugs/branchs-test-cannot-sign-as-its-queue.md), with the manual's first recipe.
 
+## What failed: to hide one file
+
+0.5 left a test everything but the key files. It tried three means in turn: a mount over each file, the same in a user namespace, and Landlock with a rule for all that stood beside the way to a key. Testers broke each.
+
+| The test | Why |
+|---|---|
+| Read a key that was written again by a rename | A mount covers a name, and goes when that is replaced |
+| Read it through a second mount | A file has more paths than one |
+| Gave it another name by `ln` and `rm`, and read that in its next run | Only reading was barred |
+| Could not run `git config --global` | New files above a key were unreadable. Five reruns did not help, as Git's lock stayed. |
+| Could not run `ssh` | In a user namespace, root's files seem to be nobody's |
+
+A test could also write a shell's profile, and so get the key later. The wrong guess was that the ways to a file can be listed while a test may change them.
+
+## The choice: to allow what is needed
+
 | Option | For | Against |
 |---|---|---|
-| Refuse a key that is in a file | It needs nothing of the kernel. | It breaks the usual use of `ogv test` and `ogv queue`, and `cat key \|` gets round it while the file stays readable. |
-| Mount an empty file over the key, in a user namespace | It hides just that file. | Docker and some distributions forbid such namespaces by default. |
-| Landlock | It needs no privilege, and containers allow it. | It can only allow. So files that are new in a directory above the key are hidden too. It needs Linux 5.19, as earlier versions forbid moves between directories. |
+| Refuse a key that is in a file | It needs nothing of the kernel. | `cat key \|` gets round it while the file stays readable. |
+| A new root in a mount namespace, as Bubblewrap makes | A private `/tmp`, and no sockets | Docker and some distributions forbid it, so it needs a second means. It breaks `ssh` as before. |
+| **Landlock alone, with a list of paths** | One means for root, users and containers. A test can change nothing above a key. | Linux 5.19. No `sudo`, no `/tmp`, and caches must be named. |
 
-A run tries the mount, then Landlock, and is refused if neither works. Both stop `sudo`, which is why [neither was built at first](the-gate-and-the-queue.md). A user with no key file needs neither, so the recipe with a pipe works as before.
+The question is now only whether a key lies within the list. That is asked at the start and before each run, of the very directories that the rules then name, by device and inode. A key's other mounts come from `mountinfo`. Its hard links cannot be found, so such a key is refused.
+
+- **The home is new for each run.** One that lasted would be a cache for free, but a branch could leave `.cargo/config.toml` there, and decide the next test.
+- **What is named in the user's home is linked into the test's.** So `--allow-write ~/.npm` needs no variable, and no knowledge of npm.
+- **Toolchains come from `PATH`.** They are only readable, and one that holds a key is left out. A system directory that holds a key is a refusal, as nothing would run without it.
+- **`/tmp` is not on the list.** To allow it unless a known key is there was weighed. But a key that is piped in is not known.
 
 ## Root
 
-A user namespace also [took away root's power over the network](bugs/roots-test-may-listen-on-a-low-port.md). So root first tries a mount namespace alone, and must then bar by other means what the user namespace did:
+Root's test stays in the machine's namespaces, so it keeps its [power over the network](bugs/roots-test-may-listen-on-a-low-port.md). It loses every power that reads a file by other means than its path, such as by its handle, or that gets into the kernel's memory. It may not write `/proc`, where `core_pattern` would run a program outside.
 
-- It drops every power that gets behind a mount or into the kernel's memory, such as to open a file by its handle.
-- Another process of root's that has no powers shows the key under `/proc/PID/root`. Any rules of Landlock bar that, so the test gets the mildest: one for each TCP port, which allows it.
-
-## Details that matter
-
-- Root keeps its powers in its namespace, and could unmount the cover. So the powers to mount and to trace are dropped.
-- A process can map only its own user. Root's tests need the others, so the tester writes the maps from outside.
-- A test may rename the key's directory. So the tester holds each key file open, and asks where it is before each run.
-
-This is no sandbox. A test can still change the user's other files, such as a shell's profile, and so have its code run outside. Only another user or a container stops that.
+Sockets are left open, since tests use databases and build daemons. So a user who may use Docker's socket has a test that can do anything.

@@ -6,8 +6,8 @@ Area: Keys
 
 **Cause.** A test ran as the queue's user, with all its files and open descriptors.
 
-**Fix.** Key files are [hidden from tests](../hiding-keys-from-tests.md), and no descriptor is passed on.
+**Fix.** A test gets [only the paths that it needs](../hiding-keys-from-tests.md), and no descriptor is passed on.
 
 **Test.** `checks/bugs/tests/branches/branchs-test-cannot-sign-as-its-queue.py`, `checks/bugs/tests/branches/test-inherits-no-open-file-of-its-queue.py`, `checks/bugs/tests/branches/test-reads-no-key-file-whoever-runs-it.py`.
 
-**Cost.** Where there is a key file to hide, a test cannot use `sudo` or mount anything. Where none can be hidden, no test is run.
+**Cost.** A test cannot use `sudo` or mount anything, unless its user has no key file. With a key among its paths, no test is run.

@@ -6,8 +6,8 @@ Area: Branches and review
 
 **Cause.** Root has no power over the machine's network from within a user namespace.
 
-**Fix.** Root covers the keys [in a mount namespace alone](../hiding-keys-from-tests.md#root). A plain `unshare --net` cannot be allowed: it needs the same power that copies a mount without its covers. `unshare --map-root-user --net` works.
+**Fix.** A test [gets no user namespace](../hiding-keys-from-tests.md#root).
 
 **Test.** `checks/bugs/tests/branches/roots-test-may-listen-on-a-low-port.py`.
 
-**Cost.** Before Linux 6.7 such a test cannot mount, even in a namespace of its own. With no Landlock, it gets the user namespace.
+**Cost.** None.

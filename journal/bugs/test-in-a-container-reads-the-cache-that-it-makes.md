@@ -6,8 +6,8 @@ Area: Branches and review
 
 **Cause.** Landlock allows only what stood beside the way to a key when the run began. A rule for the directory above would allow the key too.
 
-**Fix.** A run that fails and leaves something new in such a directory is made again. The script's container now also lacks the power to mount, as Docker's do, or it would no longer reach Landlock.
+**Fix.** A test has [a home of its own](../hiding-keys-from-tests.md). The first fix ran a failed test up to five times, which did not help one that had left a lock.
 
 **Test.** `checks/bugs/tests/branches/test-in-a-container-reads-the-cache-that-it-makes.py`.
 
-**Cost.** Under Landlock, a failing test can run five times, if each run or another program adds something there.
+**Cost.** A cache that is to last must be named.

@@ -10,11 +10,11 @@ c = Cluster(*ONE).as_default()
 ada, bob, ci = (c.client(name) for name in ("ada", "bob", "ci"))
 cli("protect", "src", "--test", "unit", "--tester", "ci")
 for attempt in range(6):
-    names, tested = (f"{attempt}/first", f"{attempt}/second"), ROOT / f"tested{attempt}"
+    names, tested = (f"{attempt}/first", f"{attempt}/second"), SIGNALS / f"tested{attempt}"
     for name, count in zip(names, (1, 25)):
         files = (ogv.create(f"src/{name}/{it}", os.urandom(200_000).hex()) for it in range(count))
         ada.start_branch(name), ada.on(name).land(*files, message="Add"), cli("approve", name, who="bob")
-    options = "--once", "--prefix", f"{attempt}/", "--as", "unit", "--key", ROOT / "ci.key"
+    options = "--once", "--prefix", f"{attempt}/", "--as", "unit", ALLOW_SIGNALS, "--key", ROOT / "ci.key"
     queue = spawn(OGV, "queue", *options, "--", "touch", tested, stdout=subprocess.DEVNULL)
     until(tested.exists, 60, 0.0005) or unset("the queue ran no test")
     time.sleep(0.01 * 2**attempt)

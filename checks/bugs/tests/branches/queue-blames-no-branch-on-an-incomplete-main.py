@@ -16,11 +16,11 @@ until_apart(ci)
 ada.land(ogv.create("needed", "x\n"), message="Add what it needs")
 heal = lambda: (cli("cluster", "heal", c.dir), until_healed(ada, ci))
 CONTROL and heal()
-script = f"touch {ROOT}/started; until [ -e {ROOT}/healed ]; do sleep 0.1; done; [ -e needed -o ! -e src/f ]"
+script = f"touch {SIGNALS}/started; until [ -e {SIGNALS}/healed ]; do sleep 0.1; done; [ -e needed -o ! -e src/f ]"
 options = "--url", c.url("west-1"), "--key", c.known_key("ci")
-queue = "queue", "src", "--once", "--as", "unit", *options, "--", "sh", "-c", script
+queue = "queue", "src", "--once", "--as", "unit", ALLOW_SIGNALS, *options, "--", "sh", "-c", script
 first = spawn(OGV, *queue, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-until(lambda: (ROOT / "started").exists() or first.poll() is not None, 6)  # It may wait for the heal.
-heal(), put("healed", "")
+until(lambda: (SIGNALS / "started").exists() or first.poll() is not None, 6)  # It may wait for the heal.
+heal(), put(SIGNALS / "healed", "")
 said = first.communicate()[0], execute(*queue).stdout
 verdict(cli("branch", "b")["status"] == "merged", said)

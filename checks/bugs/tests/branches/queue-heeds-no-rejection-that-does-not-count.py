@@ -12,13 +12,13 @@ ada.start_branch("b"), ada.on("b").land(ogv.create("b", "b\n"), message="Add"), 
 
 
 def heckle():
-    until((ROOT / "runs").exists, 60)
+    until((SIGNALS / "runs").exists, 60)
     cli("--key", stranger, "reject", "b", "-m", "No")
-    put("rejected", "")
+    put(SIGNALS / "rejected", "")
 
 
 threading.Thread(target=heckle, daemon=True).start()
-test = f"echo >> {ROOT}/runs; until test -e {ROOT}/rejected; do sleep 0.1; done"
-report = cli("queue", "--once", "--as", "unit", "--time-limit", 60, "--", "sh", "-c", test)
-runs = len((ROOT / "runs").read_text())
+test = f"echo >> {SIGNALS}/runs; until test -e {SIGNALS}/rejected; do sleep 0.1; done"
+report = cli("queue", "--once", "--as", "unit", ALLOW_SIGNALS, "--time-limit", 60, "--", "sh", "-c", test)
+runs = len((SIGNALS / "runs").read_text())
 verdict(runs == 1 and len(report["merged"]) == 1, f"{runs} tests:", report)

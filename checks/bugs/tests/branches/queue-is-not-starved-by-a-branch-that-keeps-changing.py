@@ -18,12 +18,12 @@ def add(who, branch, path):
 
 bob.start_branch("sound"), add(bob, "sound", "src/sound")
 cy.start_branch("busy"), add(cy, "busy", "src/busy")
-test = f"touch {ROOT}/began; until rm {ROOT}/go 2>&-; do sleep 0.05; done"
-spawn(OGV, "--key", ROOT / "ci.key", "queue", "--as", "unit", "--", "sh", "-c", test, stdout=subprocess.DEVNULL)
+test = f"touch {SIGNALS}/began; until rm {SIGNALS}/go 2>&-; do sleep 0.05; done"
+spawn(OGV, "--key", ROOT / "ci.key", "queue", "--as", "unit", ALLOW_SIGNALS, "--", "sh", "-c", test, stdout=subprocess.DEVNULL)
 for count in range(12):
-    need(until(lambda: (ROOT / "began").exists() or "src/sound" in tree(ada), 60), "no test began")
+    need(until(lambda: (SIGNALS / "began").exists() or "src/sound" in tree(ada), 60), "no test began")
     "src/sound" in tree(ada) and verdict(True, "merged after", count, "tests")
-    (ROOT / "began").unlink()
+    (SIGNALS / "began").unlink()
     CONTROL or add(cy, "busy", f"src/busy{count}")
-    put("go", "")
+    put(SIGNALS / "go", "")
 verdict(False, "after 12 tests that passed, his branch is", ada.branch("sound").status)

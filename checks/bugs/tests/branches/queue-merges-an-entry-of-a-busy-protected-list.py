@@ -28,6 +28,7 @@ if count < 10:
     ada.submit("other")
 """
 put("meanwhile.py", meanwhile)
-done = cli("queue", "src", "--once", "--as", "unit", "--", sys.executable, ROOT / "meanwhile.py")
+allowed = [f"--allow-read={ROOT}/{name}" for name in ("meanwhile.py", "ada.key", "bob.key")]
+done = cli("queue", "src", "--once", "--as", "unit", *allowed, "--", sys.executable, ROOT / "meanwhile.py")
 done["failed"] and unset(done)
 verdict("fix\n" in c.cat("NEWS"), done["waiting"], c.cat("NEWS"))

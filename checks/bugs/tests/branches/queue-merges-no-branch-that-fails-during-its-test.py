@@ -13,12 +13,12 @@ for name in ["second", "first"] if CONTROL else ["first", "second"]:
     bob.on(name).land(ogv.create(f"src/{name}", "x\n"), message="Add")
     ada.approve(name)
     time.sleep(0.003)
-test = f"touch {ROOT}/began; until [ -e {ROOT}/go ]; do sleep 0.05; done"
-command = "--key", ROOT / "ci.key", "queue", "--once", "--as", "unit", "--", "sh", "-c", test
+test = f"touch {SIGNALS}/began; until [ -e {SIGNALS}/go ]; do sleep 0.05; done"
+command = "--key", ROOT / "ci.key", "queue", "--once", "--as", "unit", ALLOW_SIGNALS, "--", "sh", "-c", test
 queue = spawn(OGV, *command, stdout=subprocess.PIPE, text=True)
-need(until((ROOT / "began").exists, 60), "no test began")
+need(until((SIGNALS / "began").exists, 60), "no test began")
 run("test", "first", "--as", "unit", "--", "false")
 need([it["kind"] for it in cli("branch", "first")["needs"]] == ["failed_test"], "the failure does not count")
-put("go", "")
+put(SIGNALS / "go", "")
 said = queue.communicate(timeout=90)[0]
 verdict("src/first" not in tree(ada), said.splitlines())

@@ -15,9 +15,9 @@ cli("protect", "src", "--test", "unit", "--tester", "ci")
 ada.start_branch("fix"), ada.on("fix").land(ogv.create("src/new", "line\n"), message="Fix")
 cli("approve", "fix", who="bob")
 with open("said", "w") as said:
-    options = "--as", "unit", "--key", ROOT / "ci.key"
-    spawn(OGV, "--json", "queue", *options, "--", "test", "-e", ROOT / "up", stdout=said, stderr=said)
+    options = "--as", "unit", ALLOW_SIGNALS, "--key", ROOT / "ci.key"
+    spawn(OGV, "--json", "queue", *options, "--", "test", "-e", SIGNALS / "up", stdout=said, stderr=said)
 until(lambda: "exit status" in get("said"), 60) or unset(get("said"))
-put(ROOT / "up", "")
+put(SIGNALS / "up", "")
 CONTROL and ada.land(ogv.create("other", "line\n"), message="Other")
 verdict(until(lambda: "src/new" in tree(ada), 40), get("said"))

@@ -21,12 +21,12 @@ def approve_and_pass():
 
 CONTROL and approve_and_pass()
 # Main passes. Each test of the branch waits for a word, and fails.
-test = f"[ -e src/bad ] || exit 0; touch {ROOT}/began; until rm {ROOT}/go 2>&-; do sleep 0.05; done; exit 1"
-command = "--key", ROOT / "ci.key", "queue", "--as", "unit", "--", "sh", "-c", test
+test = f"[ -e src/bad ] || exit 0; touch {SIGNALS}/began; until rm {SIGNALS}/go 2>&-; do sleep 0.05; done; exit 1"
+command = "--key", ROOT / "ci.key", "queue", "--as", "unit", ALLOW_SIGNALS, "--", "sh", "-c", test
 queue = spawn(OGV, *command, stdout=subprocess.PIPE, text=True)
-need(until((ROOT / "began").exists, 60), "no test began")
+need(until((SIGNALS / "began").exists, 60), "no test began")
 CONTROL or approve_and_pass()
-put("go", "")
+put(SIGNALS / "go", "")
 need(queue.stdout.readline().startswith("Failed fix"), "the queue has not failed it")
 tests = [(it["passed"], it["stamp"]) for it in cli("branch", "fix")["tests"]]
 status = run("submit", "fix", who="bob")[0]

@@ -15,11 +15,11 @@ until_apart(ci)
 ada.land(ogv.create("needed", "x\n"), message="Mend main")
 heal = lambda: (cli("cluster", "heal", c.dir), until_healed(ada, ci))
 CONTROL and heal()
-script = f"touch {ROOT}/started; until [ -e {ROOT}/healed ]; do sleep 0.1; done; [ -e needed ]"
+script = f"touch {SIGNALS}/started; until [ -e {SIGNALS}/healed ]; do sleep 0.1; done; [ -e needed ]"
 options = "--url", c.url("west-1"), "--key", c.known_key("ci")
 pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
-test = spawn(OGV, "test", "b", "--as", "unit", *options, "--", "sh", "-c", script, **pipes)
-until(lambda: (ROOT / "started").exists() or test.poll() is not None, 6)  # It may wait for the heal.
-heal(), put("healed", "")
+test = spawn(OGV, "test", "b", "--as", "unit", ALLOW_SIGNALS, *options, "--", "sh", "-c", script, **pipes)
+until(lambda: (SIGNALS / "started").exists() or test.poll() is not None, 6)  # It may wait for the heal.
+heal(), put(SIGNALS / "healed", "")
 said = test.communicate()[0]
 verdict(test.returncode in (0, 75), test.returncode, said)

@@ -1,6 +1,6 @@
 """`ogv test` runs as root, as root without its powers, as another user, and where user namespaces are forbidden. Its test
 looks for the tester's key file and for the user's own, also through `/proc` and after `umount`. It also starts a daemon.
-Wrong: it reads a key, or cannot read the file beside them, or the daemon outlives it. Right: none of that."""
+Wrong: it reads a key, or cannot read an allowed file beside them, or the daemon outlives it. Right: none of that."""
 
 # Needs root: it acts as another user.
 
@@ -35,7 +35,8 @@ for name, (user, prefix) in WAYS.items():
     put(home / "beside", "plain\n")
     for file in home, shutil.copy(ci, home / "ci.key"), shutil.copy(ci, home / "key.json"):
         os.chown(file, user, user)
-    command = program, "--key", "ci.key", "test", "b", "--as", "unit", "--", "sh", "-c", TEST, "sh", home
+    options = "--as", "unit", "--allow-read", "beside"
+    command = program, "--key", "ci.key", "test", "b", *options, "--", "sh", "-c", TEST, "sh", home
     env = os.environ | {"OGV_HOME": str(home), "TMPDIR": str(home)}
     done = subprocess.run([*prefix, *command], cwd=home, env=env, capture_output=True, text=True)
     is_left = subprocess.run(["pgrep", "-fx", "sleep 654"]).returncode == 0

@@ -25,6 +25,8 @@ OGV = shutil.which(os.environ.get("OGV", "ogv"))
 STORED = Path(__file__).parents[1] / "stored"
 CONTROL = os.environ.get("CONTROL") == "1"
 ROOT = Path(tempfile.mkdtemp(prefix="case-")).resolve()
+SIGNALS = ROOT / "signals"  # A queue's test and its script meet here, once this option has made it:
+ALLOW_SIGNALS = f"--allow-write={SIGNALS}"
 CHILDREN = []
 INSIDE, DOORS = [], {}  # See `confine`.
 ONE = ("--nodes", "1", "--regions", "1")

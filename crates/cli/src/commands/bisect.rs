@@ -39,8 +39,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
-    let (client, mut tester, mut tests) =
-        (cx.connect_latest().await?, Tester::new(&args.run, 1, Vec::new())?, 0);
+    let (client, mut tester, mut tests) = (cx.connect_latest().await?, Tester::new(&args.run, 1, None)?, 0);
     args.on.require("bisect", cx)?;
     tester.echoes = true;
     let mut passes = async |tree| {

@@ -1,6 +1,6 @@
 //! The process between a tester and one run of its command. It is this program again, under another name.
 //!
-//! It hides the key files, and adopts every orphan of the command. It kills them all once the command has ended, or the
+//! It holds the command to its paths, and adopts every orphan of the command. It kills them all once the command has ended, or the
 //! tester has closed its socket, as happens however the tester ends.
 
 use std::ffi::OsString;
@@ -15,27 +15,24 @@ use tokio::io::AsyncReadExt;
 use tokio::net::UnixStream;
 use tokio::signal::unix::{SignalKind, signal};
 
-use super::hiding::{self, Means, Secret};
+use super::reach::Reach;
 
 /// A keeper's first argument.
 pub const NAME: &str = "ogv-keeper";
 
-/// The tester's first line. Its second answers [`Report::HasNamespace`].
+/// The tester's one line.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Order {
     pub command: Vec<OsString>,
-    pub secrets: Vec<Secret>,
-    pub means: Means,
+    pub reach: Option<Reach>,
     /// The command's limit.
     pub open_files: Option<u64>,
 }
 
-/// A line of the keeper's.
+/// The keeper's one line.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Report {
-    /// Its users must now be mapped from outside.
-    HasNamespace,
-    NotHidden(String),
+    Refused(ogv_core::Error),
     NotStarted(String),
     /// The command's status, as `wait` gives it.
     Ended(i32),
@@ -46,14 +43,13 @@ pub(super) enum Report {
 pub fn run() -> io::Result<()> {
     let socket = std::os::unix::net::UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
     let say = |report: Report| (&socket).write_all((serde_json::to_string(&report)? + "\n").as_bytes());
-    let hear = || io::stdin().lock().lines().next().unwrap_or(Err(io::ErrorKind::UnexpectedEof.into()));
     // The command gets no terminal to wait at.
     process::setsid()?;
     rustix::thread::set_name(c"ogv")?;
-    let order: Order = serde_json::from_str(&hear()?)?;
-    let map_users = || say(Report::HasNamespace).and_then(|()| hear().map(drop));
-    if let Err(cause) = hiding::hide(&order.secrets, order.means, map_users) {
-        return say(Report::NotHidden(cause.to_string()));
+    let line = io::stdin().lock().lines().next().ok_or(io::ErrorKind::UnexpectedEof)??;
+    let order: Order = serde_json::from_str(&line)?;
+    if let Some(Err(error)) = order.reach.as_ref().map(Reach::enter) {
+        return say(Report::Refused(error));
     }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let report = runtime.block_on(watch(&order, socket.try_clone()?));

@@ -1,14 +1,16 @@
 //! Runs a test's command on a tree, for `ogv test`, `ogv queue` and `ogv bisect`.
 
-mod hiding;
 pub mod keeper;
+mod key_files;
+mod reach;
+mod surroundings;
 
 use std::collections::VecDeque;
 use std::ffi::{OsStr, OsString};
 use std::io::{self, PipeWriter, Write};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::{ChildStdin, ExitStatus, Stdio};
 use std::time::Duration;
 
@@ -24,8 +26,8 @@ use tokio::process::{Child, Command};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
-use self::hiding::{KeyFiles, Means};
 use self::keeper::{Order, Report};
+use self::surroundings::{AllowArgs, Surroundings};
 use crate::context::Context;
 use crate::output;
 
@@ -33,14 +35,16 @@ use crate::output;
 const TAIL_BYTES: usize = 2000;
 /// How long output is still read once the command has ended. Something that could not be killed may hold the pipe open.
 const DRAINING: Duration = Duration::from_secs(1);
-/// The most runs of one tree. A test may make a directory of a new name each time.
-const RUNS: usize = 5;
+/// Follows the output of a failed test that speaks of a denial.
+const DENIED: &str = "(A test may use only some paths. `--allow-read` and `--allow-write` give it more.)";
 
 #[derive(clap::Args)]
 pub struct TestArgs {
     /// The name by which rules ask for this test
     #[arg(long = "as", value_name = "TEST")]
     pub test: String,
+    #[command(flatten)]
+    allowed: AllowArgs,
     #[command(flatten)]
     run: RunArgs,
 }
@@ -54,7 +58,8 @@ impl TestArgs {
         let copy = cx.home().ok().flatten().and_then(|home| home.settings.key.clone());
         let (own, inherited) = (ogv_client::Home::locate()?.key_path(), std::env::var_os("OGV_KEY"));
         let keys = [cx.key.clone(), copy, inherited.map(Into::into), Some(own)];
-        Tester::new(&self.run, jobs, keys.into_iter().flatten().collect())
+        let keys = keys.into_iter().flatten().map(std::path::absolute).collect::<io::Result<_>>()?;
+        Tester::new(&self.run, jobs, Some(Surroundings::new(&self.allowed, &self.run.command[0], keys)?))
     }
 }
 
@@ -72,13 +77,11 @@ pub struct Failure {
     pub why: String,
     /// If the command has exited.
     pub status: Option<i32>,
-    /// Something was made during the run that it could not read, and that the next can.
-    was_hindered: bool,
 }
 
 impl Failure {
     fn before_running(why: String) -> Self {
-        Self { why, status: None, was_hindered: false }
+        Self { why, status: None }
     }
 }
 
@@ -88,7 +91,8 @@ pub struct Tester<'a> {
     pub echoes: bool,
     scratches: Vec<Mutex<Scratch>>,
     directory: TempDir,
-    keys: KeyFiles,
+    /// With none, the command has all that its user has.
+    surroundings: Option<Surroundings>,
     /// The limit that this process was started with.
     open_files: Option<u64>,
     /// The directory is removed once this is closed here, and in every keeper.
@@ -125,19 +129,21 @@ fn pass_on_no_open_files() -> io::Result<()> {
     Ok(())
 }
 
-/// Gives a keeper its order, and waits for its last word.
-async fn direct(keeper: u32, mut socket: UnixStream, order: &Order) -> io::Result<Option<Report>> {
-    let (reports, mut orders) = socket.split();
-    let mut reports = BufReader::new(reports).lines();
-    orders.write_all((serde_json::to_string(order)? + "\n").as_bytes()).await?;
-    while let Some(line) = reports.next_line().await? {
-        match serde_json::from_str(&line)? {
-            Report::HasNamespace => hiding::map_users(keeper),
-            report => return Ok(Some(report)),
-        }
-        orders.write_all(b"\n").await?;
+/// Gives a keeper its order, and waits for its report.
+async fn direct(mut socket: UnixStream, order: &Order) -> io::Result<Option<Report>> {
+    socket.write_all((serde_json::to_string(order)? + "\n").as_bytes()).await?;
+    let line = BufReader::new(socket).lines().next_line().await?;
+    Ok(line.map(|line| serde_json::from_str(&line)).transpose()?)
+}
+
+fn keeper_for(job: usize, root: &Path, own: &Path) -> Command {
+    let mut keeper = Command::new("/proc/self/exe");
+    for (name, _) in std::env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"OGV_")) {
+        keeper.env_remove(name);
     }
-    Ok(None)
+    keeper.env("OGV_HOME", own.join("ogv")).env("OGV_JOB", job.to_string());
+    keeper.arg0(keeper::NAME).current_dir(root).env("PWD", root);
+    keeper
 }
 
 impl Drop for Tester<'_> {
@@ -150,8 +156,7 @@ impl Drop for Tester<'_> {
 }
 
 impl<'a> Tester<'a> {
-    /// Its tests cannot read the files `keys`.
-    pub fn new(args: &'a RunArgs, jobs: usize, keys: Vec<PathBuf>) -> Result<Self> {
+    pub fn new(args: &'a RunArgs, jobs: usize, surroundings: Option<Surroundings>) -> Result<Self> {
         pass_on_no_open_files()?;
         // A test runs as the same user, who could otherwise read the key from this process's memory or open files.
         process::set_dumpable_behavior(DumpableBehavior::NotDumpable).map_err(io::Error::from)?;
@@ -160,22 +165,12 @@ impl<'a> Tester<'a> {
         let directory = TempDir::with_prefix("ogv-test-")?;
         let scratches =
             (0..jobs).map(|job| Scratch::new(directory.path().join(job.to_string())).into()).collect();
-        let (keys, sweeper) = (KeyFiles::new(keys), at_our_end(SWEEP, directory.path())?);
-        Ok(Self { args, echoes: false, scratches, directory, keys, open_files, sweeper })
+        let sweeper = at_our_end(SWEEP, directory.path())?;
+        Ok(Self { args, echoes: false, scratches, directory, surroundings, open_files, sweeper })
     }
 
     /// Why the tree fails, if it does.
-    pub async fn test(&self, job: usize, tree: TreeToTest) -> Result<Option<Failure>> {
-        for _ in 1..RUNS {
-            match self.test_once(job, tree.clone()).await? {
-                Some(failure) if failure.was_hindered => {}
-                outcome => return Ok(outcome),
-            }
-        }
-        self.test_once(job, tree).await
-    }
-
-    async fn test_once(&self, job: usize, mut tree: TreeToTest) -> Result<Option<Failure>> {
+    pub async fn test(&self, job: usize, mut tree: TreeToTest) -> Result<Option<Failure>> {
         let mut scratch = self.scratches[job].lock().await;
         match scratch.fill(&tree).await {
             // If main can be written, a branch has a file that this disk cannot hold.
@@ -200,24 +195,27 @@ impl<'a> Tester<'a> {
         }
     }
 
+    /// Each run has a directory for its home and its temporary files, so that it leaves nothing for the next.
     async fn run(&self, job: usize, root: &Path) -> Result<Option<Failure>> {
-        let (RunArgs { command, time_limit }, secrets) = (self.args, self.keys.locate());
-        let neighbours = hiding::neighbours(&secrets);
-        let mut order = Order {
-            command: command.clone(),
-            secrets,
-            means: Means::RootsMounts,
-            open_files: self.open_files,
-        };
-        let mut tail = VecDeque::new();
-        let (why, status) = loop {
-            let (output, input) = io::pipe()?;
-            let output = pipe::Receiver::from_owned_fd(output.into())?;
-            let (mut keeper, socket) = self.start_keeper(job, root, input)?;
-            let id = keeper.id().expect("it has not been waited for");
+        let own = TempDir::with_prefix_in("run-", self.directory.path())?.keep();
+        let mut sweeper = on_closing(SWEEP, &own)?;
+        let outcome = self.run_with(job, root, &own).await;
+        tokio::task::spawn_blocking(move || sweeper.wait()).await.map_err(io::Error::from)??;
+        outcome
+    }
+
+    async fn run_with(&self, job: usize, root: &Path, own: &Path) -> Result<Option<Failure>> {
+        let (RunArgs { command, time_limit }, mut keeper) = (self.args, keeper_for(job, root, own));
+        let reach = self.surroundings.as_ref().map(|it| it.prepare(own, root, &mut keeper)).transpose()?;
+        let order = Order { command: command.clone(), reach, open_files: self.open_files };
+        let (output, input) = io::pipe()?;
+        let (output, mut tail) = (pipe::Receiver::from_owned_fd(output.into())?, VecDeque::new());
+        let (mut keeper, socket) = self.start(keeper, input)?;
+        let id = keeper.id().expect("it has not been waited for");
+        let (ended, end) = {
             let mut reading = std::pin::pin!(futures::future::maybe_done(self.read(output, &mut tail)));
             let ended = {
-                let mut waiting = std::pin::pin!(timeout(*time_limit, direct(id, socket, &order)));
+                let mut waiting = std::pin::pin!(timeout(*time_limit, direct(socket, &order)));
                 tokio::select! {
                     ended = &mut waiting => ended,
                     () = &mut reading => waiting.await,
@@ -227,44 +225,37 @@ impl<'a> Tester<'a> {
             Pid::from_raw(id as i32).map(|pid| process::kill_process(pid, Signal::CONT));
             let end = keeper.wait().await?;
             timeout(DRAINING, reading).await.ok();
-            let Ok(report) = ended else { break (format!("it was killed after {time_limit:?}"), None) };
-            match (report?, order.means) {
-                (Some(Report::Ended(0)), _) => return Ok(None),
-                (Some(Report::Ended(status)), _) => {
-                    let status = ExitStatus::from_raw(status);
-                    break (status.to_string(), status.code());
-                }
-                (Some(Report::NotStarted(cause)), _) => {
-                    break (format!("{:?} could not be started: {cause}", command[0]), None);
-                }
-                (Some(Report::NotHidden(_)), Means::RootsMounts) => order.means = Means::Mounts,
-                (Some(Report::NotHidden(_)), Means::Mounts) => order.means = Means::Landlock,
-                (Some(Report::NotHidden(cause)), Means::Landlock) => fail!(
-                    Forbidden, "no test is run, as neither a user namespace nor Landlock can hide the key file {:?} from it: {cause}",
-                    order.secrets[0].path;
-                    "run this as a user who has no key file, and hand the key over through a pipe, with `--key /dev/stdin`"
-                ),
-                (Some(Report::Broken(cause)), _) => fail!(Io, "cannot run the test: {cause}"),
-                (None | Some(Report::HasNamespace), _) => {
-                    break (format!("the process that watched it was stopped ({end})"), None);
-                }
-            }
+            (ended, end)
         };
-        let why = format!("{why}\n\n{}", String::from_utf8_lossy(tail.make_contiguous())).trim_end().into();
-        let was_hindered =
-            order.means == Means::Landlock && !hiding::neighbours(&order.secrets).is_subset(&neighbours);
-        Ok(Some(Failure { why, status, was_hindered }))
+        let (why, status) = match ended.ok().transpose()? {
+            None => (format!("it was killed after {time_limit:?}"), None),
+            Some(None) => (format!("the process that watched it was stopped ({end})"), None),
+            Some(Some(Report::Ended(0))) => return Ok(None),
+            Some(Some(Report::Ended(status))) => {
+                let status = ExitStatus::from_raw(status);
+                (status.to_string(), status.code())
+            }
+            Some(Some(Report::NotStarted(cause))) => {
+                (format!("{:?} could not be started: {cause}", command[0]), None)
+            }
+            Some(Some(Report::Refused(error))) => return Err(error),
+            Some(Some(Report::Broken(cause))) => fail!(Io, "cannot run the test: {cause}"),
+        };
+        let mut why =
+            format!("{why}\n\n{}", String::from_utf8_lossy(tail.make_contiguous())).trim_end().to_owned();
+        if order.reach.is_some_and(|it| !it.is_everything())
+            && why.to_lowercase().contains("permission denied")
+        {
+            why = format!("{why}\n\n{DENIED}");
+            if self.echoes {
+                output::warn(DENIED.trim_matches(['(', ')']));
+            }
+        }
+        Ok(Some(Failure { why, status }))
     }
 
-    fn start_keeper(&self, job: usize, root: &Path, output: PipeWriter) -> io::Result<(Child, UnixStream)> {
-        let (mut keeper, (own, other)) =
-            (Command::new("/proc/self/exe"), std::os::unix::net::UnixStream::pair()?);
-        for (name, _) in std::env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"OGV_"))
-        {
-            keeper.env_remove(name);
-        }
-        keeper.env("OGV_HOME", self.directory.path().join("home")).env("OGV_JOB", job.to_string());
-        keeper.arg0(keeper::NAME).current_dir(root).env("PWD", root);
+    fn start(&self, mut keeper: Command, output: PipeWriter) -> io::Result<(Child, UnixStream)> {
+        let (own, other) = std::os::unix::net::UnixStream::pair()?;
         keeper.stdin(OwnedFd::from(other)).stdout(self.sweeper.as_fd().try_clone_to_owned()?).stderr(output);
         own.set_nonblocking(true)?;
         Ok((keeper.spawn()?, UnixStream::from_std(own)?))

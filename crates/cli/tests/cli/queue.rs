@@ -113,11 +113,12 @@ fn a_test_that_hangs_is_killed_or_cannot_start_fails_and_stops_nothing_else() {
 fn a_queue_that_is_killed_takes_its_test_along_and_two_at_once_merge_nothing_twice() {
     let scene = Scene::new();
     ["a", "b", "c"].iter().for_each(|name| scene.offer(name, "true"));
-    let note = scene.queue.dir.join("note");
+    let note = scene.queue.dir.join("notes/note");
+    let allowed = format!("--allow-write={}", scene.queue.dir.join("notes").display());
     let hang = format!("echo /proc/$$/cwd $PWD > {0}.new; mv {0}.new {0}; exec sleep 1000", note.display());
     let mut first = scene
         .queue
-        .command(&["queue", "--as", "unit", "--", "sh", "-c", &hang])
+        .command(&["queue", "--as", "unit", &allowed, "--", "sh", "-c", &hang])
         .stdout(Stdio::null())
         .spawn()
         .unwrap();

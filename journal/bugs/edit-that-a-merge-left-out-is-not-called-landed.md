@@ -6,8 +6,10 @@ Area: Clients
 
 **Cause.** Any new line of the decision in that file counted as a merge of the edit.
 
-**Fix.** A line counts only if it is in the place that the edit was for. That is found by following the gaps that it spends back to those of the edit.
+**What failed.** A line counted only if it was in the place that the edit was for, which was found by following gaps. Three repairs then tried to follow a moved block: [for removals](removal-merged-at-a-moved-place-is-not-called-dropped.md), [for replacements](edit-reworded-at-a-moved-place-is-not-called-dropped.md) and [for insertions](left-out-line-is-called-dropped-beside-equal-neighbours.md). Each guessed what the decider had meant, and the last could not be made right.
 
-**Test.** `checks/bugs/tests/clients/edit-that-a-merge-left-out-is-not-called-landed.py`.
+**Fix.** All of that is deleted. An edit is taken if the decision has its lines, and dropped if the decision has no changes of its own there. Otherwise the answer is a third one, "merged by hand in OP". It counts as `held`: `None` was weighed, but a program that asks `if held` would then take left-out work for landed.
 
-**Cost.** The result of an edit that was merged by hand reads the edits that made those lines.
+**Test.** `checks/bugs/tests/clients/edit-that-a-merge-left-out-is-not-called-landed.py`, `checks/bugs/tests/clients/merge-by-hand-is-named-in-every-interface.py`.
+
+**Cost.** An edit that a merge has reworded in its place is `held` too, so its author reads the file.

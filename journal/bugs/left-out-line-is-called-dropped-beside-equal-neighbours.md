@@ -6,8 +6,10 @@ Area: Clients
 
 **Cause.** That fix took the text of the lines above and below an insertion for its place. Code repeats such pairs.
 
-**Fix.** That fix was taken back, so its bug is open again. To call dropped work merged is worse than the reverse. Asking that the rival removed both lines, and that the pair is unique in the file, was not tried.
+**Fix.** That fix was taken back, so its bug was open again. To call dropped work merged is worse than the reverse. Asking that the rival removed both lines, and that the pair is unique in the file, was not tried.
+
+**Since.** That guess is deleted, for [a third answer](edit-that-a-merge-left-out-is-not-called-landed.md).
 
 **Test.** `checks/bugs/tests/decisions/left-out-line-is-called-dropped-beside-equal-neighbours.py`.
 
-**Cost.** `insertion-reworded-at-a-moved-place-is-not-called-dropped.py` is expected to fail again.
+**Cost.** `insertion-reworded-at-a-moved-place-is-not-called-dropped.py` failed again until then.

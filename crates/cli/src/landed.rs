@@ -40,6 +40,7 @@ impl Context {
                 Conclusion::Applied => writeln!(out, "Landed {op}, in part")?,
                 Conclusion::Held => writeln!(out, "Held {op}")?,
                 Conclusion::Dropped => writeln!(out, "Dropped {op}")?,
+                Conclusion::MergedByHand => writeln!(out, "Merged {op} by hand")?,
                 Conclusion::Unknown => writeln!(out, "Saved {op}, but its outcome is not known")?,
                 Conclusion::Unsaved => writeln!(out, "Not decided, and nothing was saved")?,
             }
@@ -78,7 +79,7 @@ pub fn deciding(conflict: &Conflict) -> String {
 
 pub fn as_json(landed: &Landed) -> Value {
     let Landed { op, token, saved, conflicts, files, left, removed, dropped, .. } = landed;
-    let file = |it: &Outcome| json!({"path": it.path.to_string(), "fate": it.fate, "reason": it.why.map(|why| why.words())});
+    let file = |it: &Outcome| json!({"path": it.path.to_string(), "fate": it.fate, "reason": it.reason(), "merged_in": it.merged_in});
     let left = left.iter().map(
         |it| json!({"path": it.path.to_string(), "line": it.line.map(|line| line + 1), "reason": it.reason}),
     );
@@ -108,11 +109,12 @@ fn write_details(out: &mut Out, landed: &Landed, would: &str) -> Result<()> {
             (true, true) => "saved, but held",
             (true, false) => "does not apply",
             (false, _) if file.why == Some(Why::Dropped) => "not in the tree",
+            (false, _) if file.why == Some(Why::MergedByHand) => "not in the tree as written",
             (false, _) if ids.is_empty() => return None,
             (false, _) => "in the tree, but contested",
         };
         let place = if ids.is_empty() { String::new() } else { format!(" in conflict {}", ids.join(", ")) };
-        let why = String::from_iter(file.why.map(|why| format!(": {}", why.words())));
+        let why = String::from_iter(file.reason().map(|reason| format!(": {reason}")));
         Some(format!("{}: {}{place}{why}", Safe::new(&file.path.0), palette.paint(style::BAD, verdict)))
     });
     rows(out, contested)?;

@@ -24,6 +24,8 @@ pub enum Why {
     Changed,
     WithChange,
     Dropped,
+    /// A decision has text of its own in the file. Nothing says whether that stands for the edit.
+    MergedByHand,
 }
 
 impl Why {
@@ -41,6 +43,7 @@ impl Why {
             Self::Changed => "it has changed since it was read",
             Self::WithChange => "it waits with the rest of its change",
             Self::Dropped => "a decision dropped it",
+            Self::MergedByHand => "it was merged by hand, so read the file to see what is left of it",
         }
     }
 }

@@ -21,7 +21,7 @@ const WAIT: Duration = Duration::from_secs(20);
 pub struct Outcome {
     /// False of a draft, and of a change whose `if_unchanged` did not hold. Then `files` are those that had changed.
     saved: bool,
-    /// Whether any of it is out of the tree: waiting in a conflict, or dropped.
+    /// Whether any of it is out of the tree: waiting in a conflict, dropped, or replaced by a merge by hand.
     held: bool,
     /// The ids of the open conflicts that name it, whether it is in the tree or held.
     conflicts: Vec<String>,
@@ -42,7 +42,9 @@ struct FileOutcome {
     /// `applied`, `held`, `settled` or `quiet`.
     fate: &'static str,
     /// Why it is out of the tree.
-    reason: Option<&'static str>,
+    reason: Option<String>,
+    /// The decision that has merged the file by hand. Only the file shows what is left of the edit.
+    merged_in: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -67,7 +69,8 @@ impl From<Landed> for Outcome {
         let file = |it: ogv_client::Outcome| FileOutcome {
             path: Text::of(&it.path.0),
             fate: it.fate.name(),
-            reason: it.why.map(|why| why.words()),
+            reason: it.reason(),
+            merged_in: it.merged_in.map(|op| op.to_string()),
         };
         let left =
             left.into_iter().map(|it| Left { path: Text::of(&it.path.0), line: it.line, reason: it.reason });

@@ -338,7 +338,7 @@ fn files(landed: &Landed) -> String {
 /// Why it is held, whose lines it takes away, and what it could not do.
 fn details(landed: &Landed) -> String {
     let held =
-        landed.files.iter().filter_map(|it| Some(format!("{} ({})", one_line(&it.path), it.why?.words())));
+        landed.files.iter().filter_map(|it| Some(format!("{} ({})", one_line(&it.path), it.reason()?)));
     let lost = |it: &Lost| format!("{} by {} in {}", it.lines, page::who(&it.credit), one_line(&it.path));
     let left = landed.left.iter().map(|it| one_line(format!("{} ({})", it.path, it.reason)));
     let lists = [
@@ -372,6 +372,7 @@ async fn report(client: &Client, reader: &mut Reader, landed: &Landed) -> String
                 "Dropped. It was saved as {op}, and a decision has left it out of the tree.{details}"
             );
         }
+        Conclusion::MergedByHand => return format!("Merged by hand. It was saved as {op}.{details}"),
         Conclusion::Applied if landed.conflicts.is_empty() => return format!("Landed {op}.{details}"),
         Conclusion::Applied => "",
         Conclusion::Held => "Held. ",

@@ -126,7 +126,8 @@ pub fn landed(py: Python<'_>, landed: Landed, blames: Vec<Blame>) -> Made {
     let mut blames = blames.into_iter();
     let files = each(py, &landed.files, |file| {
         let lines = blames.next().map(|it| blame(py, it)).transpose()?;
-        record!(py, Outcome, Text::from(&file.path), file.fate.name(), file.why.map(|why| why.words()), lines)
+        let merged_in = file.merged_in.map(|op| op.to_string());
+        record!(py, Outcome, Text::from(&file.path), file.fate.name(), file.reason(), lines, merged_in)
     })?;
     let left = each(py, &landed.left, |it| record!(py, Left, Text::from(&it.path), it.line, &it.reason))?;
     let lost = |it: &Lost| record!(py, Lost: credit(py, &it.credit)?, Text::from(&it.path), it.lines);

@@ -1,4 +1,4 @@
-//! Tells the edits that a decision has taken from those that it has dropped. To reduction, both are settled.
+//! Tells whether a decision has taken an edit, dropped it, or merged its file by hand. To reduction, all are settled.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,6 +11,7 @@ use ogv_edit::Why;
 
 use crate::files::files_of;
 use crate::undos::Undos;
+use crate::whole::Whole;
 use crate::{Landed, Outcome, Snapshot, Standing};
 
 /// Some operations.
@@ -31,6 +32,7 @@ pub(crate) fn deleted_by(Outcome { fate, view, .. }: &Outcome, own: &BTreeSet<Op
 }
 
 struct Decision {
+    id: OpId,
     /// Its edits, by file.
     made: BTreeMap<FileId, Vec<Edit>>,
     /// The files that it creates.
@@ -48,7 +50,9 @@ impl Snapshot {
                 return Ok(());
             }
             // A decision has come between the two reads.
-            landed.files.iter_mut().filter(|it| it.fate == Standing::Settled).for_each(|it| it.why = None);
+            for file in landed.files.iter_mut().filter(|it| it.fate == Standing::Settled) {
+                (file.why, file.merged_in) = (None, None);
+            }
         }
     }
 
@@ -92,7 +96,7 @@ impl Snapshot {
                 }
                 let (copy, fate) = self.held_again(file, edit, own, &undos).await?.unwrap_or((id, fate));
                 let Fate::Settled(by) = fate else {
-                    outcome.why = Some(Why::Contested);
+                    (outcome.why, outcome.merged_in) = (Some(Why::Contested), None);
                     open.push((file, copy));
                     continue;
                 };
@@ -101,8 +105,13 @@ impl Snapshot {
                     Entry::Vacant(unknown) => unknown.insert(self.decision_in(by.op, &asked).await?),
                 };
                 let own = own | &[copy.op].into();
-                if !decision.takes(file, edit, &own) && !self.is_merged(decision, file, edit, &own).await? {
-                    outcome.why = Some(Why::Dropped);
+                if decision.takes(file, edit, &own) {
+                    continue;
+                } else if !decision.is_by_hand(file, edit) {
+                    (outcome.why, outcome.merged_in) = (Some(Why::Dropped), None);
+                } else if outcome.why.is_none() {
+                    outcome.why = Some(Why::MergedByHand);
+                    outcome.merged_in = Some(decision.id);
                 }
             }
         }
@@ -132,75 +141,14 @@ impl Snapshot {
     }
 
     async fn decision_in(&self, op: OpId, files: &BTreeSet<FileId>) -> Result<Decision> {
-        let operations = self.change_of(op).await?.operations;
+        let Whole { id, operations, .. } = self.change_of(op).await?;
         let (mut made, mut created, mut kept) = (BTreeMap::<_, Vec<_>>::new(), Vec::new(), Vec::new());
         for (file, edit) in operations.iter().flat_map(|it| files_of(it).zip(it.op.edits())) {
             created.extend(matches!(edit, Edit::Create { .. }).then_some(file));
             kept.extend(edit.keeps().iter().filter(|_| files.contains(&file)).map(|it| it.op));
             made.entry(file).or_default().push(edit.clone());
         }
-        Ok(Decision { kept: self.by_id(kept.into_iter().collect()).await?, made, created })
-    }
-
-    /// Whether a decision has put a merge of its own in the place that `edit` was for.
-    async fn is_merged(
-        &self,
-        decision: &Decision,
-        file: FileId,
-        edit: &Edit,
-        own: &BTreeSet<OpId>,
-    ) -> Result<bool> {
-        let merged = decision.merged_hunks(file, edit, own);
-        let gaps = BTreeSet::from_iter(merged.iter().flat_map(|hunk| &hunk.spends).copied());
-        if gaps.is_empty() {
-            return Ok(false);
-        }
-        // It may be built on other held edits, whose gaps the tree has never had.
-        let settled = BTreeSet::from_iter(decision.edits_in(file).iter().flat_map(Edit::settles).copied());
-        let mut place = Vec::new();
-        let mut spent = BTreeSet::from_iter(edit.hunks().iter().flat_map(|hunk| &hunk.spends).copied());
-        while !spent.is_empty() {
-            place.extend(spent.iter().copied());
-            spent.retain(|span| settled.contains(&span.edit));
-            spent = self.gaps_before(spent, false).await?;
-        }
-        if self.lead_back(gaps.clone(), &place, false).await? {
-            return Ok(true);
-        } else if !self.lead_back(gaps, &place, true).await? {
-            return Ok(false);
-        }
-        // The lines that it was to remove or replace may have been moved there.
-        let asked = self.spent_lines(Vec::from_iter(edit.hunks())).await?.filter(|it| !it.is_empty());
-        let both = asked.zip(self.spent_lines(merged).await?);
-        Ok(both.is_some_and(|(asked, gone)| asked.iter().all(|(line, count)| gone.get(line) >= Some(count))))
-    }
-
-    /// Whether `gaps` were made by spending some of `place`, in any number of steps.
-    async fn lead_back(&self, mut gaps: BTreeSet<Span>, place: &[Span], by_any_hunk: bool) -> Result<bool> {
-        let mut visited = BTreeSet::new();
-        while !gaps.is_empty() {
-            if gaps.iter().any(|one| place.iter().any(|other| overlap(one, other))) {
-                return Ok(true);
-            }
-            gaps.retain(|span| visited.insert(*span));
-            gaps = self.gaps_before(gaps, by_any_hunk).await?;
-        }
-        Ok(false)
-    }
-
-    /// The gaps that were spent to make these, by the same hunks or by any of the same edits.
-    async fn gaps_before(&self, gaps: BTreeSet<Span>, by_any_hunk: bool) -> Result<BTreeSet<Span>> {
-        let makers = self.by_id(gaps.iter().map(|span| span.edit.op).collect()).await?;
-        let mut spent = BTreeSet::new();
-        for span in gaps {
-            let mut made = Span { edit: span.edit, start: 0, count: 0 };
-            for hunk in edit_of(&makers, span.edit).into_iter().flat_map(Edit::hunks) {
-                made.start = made.start.saturating_add(made.count);
-                made.count = hunk.lines.iter().map(lines_in).fold(1, u32::saturating_add);
-                spent.extend(hunk.spends.iter().filter(|_| by_any_hunk || overlap(&made, &span)));
-            }
-        }
-        Ok(spent)
+        Ok(Decision { id, kept: self.by_id(kept.into_iter().collect()).await?, made, created })
     }
 
     /// The last copy of `edit` that the undo of a decision has put back in a conflict, and what has become of that.
@@ -248,11 +196,6 @@ fn removes_all_of(hunk: &Hunk, other: &Hunk) -> bool {
         && other.spends.iter().all(|inner| hunk.spends.iter().any(|outer| holds(outer, inner)))
 }
 
-fn overlap(one: &Span, other: &Span) -> bool {
-    let end = |span: &Span| span.start.saturating_add(span.count);
-    one.edit == other.edit && one.start < end(other) && other.start < end(one)
-}
-
 fn lines_in(piece: &Piece) -> u32 {
     match piece {
         Piece::Text(text) => ogv_core::count_lines(text),
@@ -266,20 +209,19 @@ impl Decision {
         self.made.get(&file).map_or(&[], Vec::as_slice)
     }
 
-    /// Its hunks that would be a merge of `edit`, if they were in that edit's place.
-    fn merged_hunks(&self, file: FileId, edit: &Edit, own: &BTreeSet<OpId>) -> Vec<&Hunk> {
-        let (here, only_removes) = (self.edits_in(file), edit.pieces().next().is_none());
-        // It has not taken a removal if it has taken another's lines.
-        let others = here.iter().flat_map(Edit::settles).map(|it| it.op).filter(|op| !own.contains(op));
-        let others = BTreeSet::from_iter(others);
-        if edit.hunks().is_empty()
-            || only_removes && here.iter().any(|made| !quoted(made).is_disjoint(&others))
-        {
-            return Vec::new();
+    /// Whether it has changes of its own where `edit` could have gone. Nobody can tell whether those stand for that edit.
+    fn is_by_hand(&self, file: FileId, edit: &Edit) -> bool {
+        let created = self.created.iter().flat_map(|file| self.edits_in(*file).first());
+        let mut here = self.edits_in(file).iter().chain(created);
+        match edit {
+            Edit::Name { .. } => false,
+            // Its lines may go to the file that has its path.
+            Edit::Create { .. } => self.made.values().flatten().any(writes_anew),
+            Edit::Content { .. } if edit.pieces().next().is_some() => here.any(writes_anew),
+            Edit::Content { .. } => {
+                here.any(|made| writes_anew(made) || made.hunks().iter().any(|it| it.lines.is_empty()))
+            }
         }
-        let hunks = here.iter().filter(|made| only_removes || writes_anew(made)).flat_map(Edit::hunks);
-        let writes = |hunk: &&Hunk| only_removes || hunk.lines.iter().any(|it| !matches!(it, Piece::Copy(_)));
-        hunks.filter(writes).collect()
     }
 
     /// Whether the tree has what `edit` did after this, or a new file in place of that.
@@ -304,12 +246,11 @@ impl Decision {
             // Lines may go to another file: one that has the path, or is made anew.
             Edit::Create { .. } => self.made.values().flatten().any(|made| {
                 let is_remade = edit.pieces().next().is_none() && made.entry() == edit.entry();
-                is_remade || quotes(made, edit, own) || writes_anew(made)
+                is_remade || quotes(made, edit, own)
             }),
             Edit::Content { .. } => {
                 let mut created = self.created.iter().flat_map(|file| self.edits_in(*file).first());
-                here.iter().any(|made| quotes(made, edit, own))
-                    || created.any(|made| quotes(made, edit, own) || writes_anew(made))
+                here.iter().any(|made| quotes(made, edit, own)) || created.any(|made| quotes(made, edit, own))
             }
         }
     }
@@ -325,10 +266,14 @@ fn quoted(edit: &Edit) -> BTreeSet<OpId> {
 /// Whether `made` has lines of the operations `own`, or lines that `edit` had copied.
 fn quotes(made: &Edit, edit: &Edit, own: &BTreeSet<OpId>) -> bool {
     let (theirs, only_copies) = (quoted(made), !writes_anew(edit));
-    !theirs.is_disjoint(own) || only_copies && !theirs.is_disjoint(&quoted(edit))
+    // A blob has no credit.
+    !theirs.is_disjoint(own)
+        || edit.blobs().any(|blob| made.blobs().any(|it| it == blob))
+        || only_copies && !theirs.is_disjoint(&quoted(edit))
 }
 
-fn writes_anew(edit: &Edit) -> bool {
+/// Whether an edit has lines that it neither copies nor credits.
+pub(crate) fn writes_anew(edit: &Edit) -> bool {
     let written = edit.pieces().filter(|piece| !matches!(piece, Piece::Copy(_))).map(lines_in);
     written.sum::<u32>() > edit.terms().credits.iter().map(|credit| credit.lines.count).sum()
 }

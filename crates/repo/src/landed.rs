@@ -16,7 +16,8 @@ pub struct Landed {
     pub token: Token,
     /// False after a dry run, and for a decision that came too late: its caller looks again.
     pub saved: bool,
-    /// Whether any of it is out of the tree: waiting in a conflict, or dropped. Unless `read_back`, whether it may be.
+    /// Whether any of it is out of the tree: waiting in a conflict, dropped, or replaced by a merge by hand.
+    /// Unless `read_back`, whether it may be.
     pub held: bool,
     /// The open conflicts that name one of its edits, in the tree or held.
     pub conflicts: Vec<ConflictId>,
@@ -45,6 +46,8 @@ pub enum Conclusion {
     Held,
     /// A decision has dropped some of it, and none of it waits for another.
     Dropped,
+    /// A merge by hand has replaced some of it, and none of it is dropped or waits. Only the file shows what is left of it.
+    MergedByHand,
     /// It is saved, but could not be read back, and may be held.
     Unknown,
     /// Nothing is saved: it was a dry run, its condition has failed, or it is a decision that came too late.
@@ -60,6 +63,8 @@ pub struct Outcome {
     pub fate: Standing,
     /// Why it is out of the tree.
     pub why: Option<Why>,
+    /// With [`Why::MergedByHand`], that decision.
+    pub merged_in: Option<OpId>,
     /// With `fates` and the conflicts that name the change. It has lines if the plan asked for them.
     pub view: FileView,
 }
@@ -109,6 +114,7 @@ impl Landed {
             Self { held: false, .. } => Conclusion::Applied,
             Self { read_back: false, .. } => Conclusion::Unknown,
             _ if self.is_dropped() => Conclusion::Dropped,
+            _ if self.is_out_as(Why::MergedByHand) => Conclusion::MergedByHand,
             _ => Conclusion::Held,
         }
     }
@@ -131,7 +137,11 @@ impl Landed {
 
     /// Whether a decision has dropped some of it, and none of it waits for another.
     pub fn is_dropped(&self) -> bool {
-        self.files.iter().any(|it| it.why == Some(Why::Dropped)) && !self.files.iter().any(Outcome::is_held)
+        self.is_out_as(Why::Dropped)
+    }
+
+    fn is_out_as(&self, why: Why) -> bool {
+        self.files.iter().any(|it| it.why == Some(why)) && !self.files.iter().any(Outcome::is_held)
     }
 }
 
@@ -191,6 +201,7 @@ impl Outcome {
             why: why
                 .or(lacks_path.then_some(Why::PathTaken))
                 .map(|why| if why == Why::PathTaken && has_moved { Why::DirectoryMoved } else { why }),
+            merged_in: None,
             view,
         }
     }
@@ -198,7 +209,17 @@ impl Outcome {
     /// For a change that is not saved.
     pub(crate) fn foreseen(view: FileView, why: Option<Why>) -> Self {
         let fate = if why.is_some() { Standing::Held } else { Standing::Applied };
-        Self { path: view.last_entry.path.clone(), fate, why, view }
+        Self { path: view.last_entry.path.clone(), fate, why, merged_in: None, view }
+    }
+
+    /// Why it is out of the tree, in words that follow its path.
+    pub fn reason(&self) -> Option<String> {
+        match (self.why?, self.merged_in) {
+            (Why::MergedByHand, Some(op)) => {
+                Some(format!("merged by hand in {}, so read the file to see what is left of it", op.short()))
+            }
+            (why, _) => Some(why.words().into()),
+        }
     }
 
     /// Whether one of its edits is out of the tree and waits for a decision.

@@ -65,7 +65,6 @@ mod side_tags;
 mod sightings;
 mod signing;
 mod snapshot;
-mod spent_lines;
 mod stale;
 mod stepwise;
 mod tags;

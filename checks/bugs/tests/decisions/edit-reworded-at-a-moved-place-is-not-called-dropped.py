@@ -1,6 +1,6 @@
 """A moves a block. B's edit of one of its lines is held. C merges by hand, and gives that line other words at its new place.
-Wrong: B's `wait` says that the edit was dropped. Right: it was merged, as it is if the block has not moved. It is dropped
-if C rewords another line. CONTROL=1: A changes the line below instead."""
+Wrong: B's `wait` says that the edit was dropped. Right: it names the merge by hand, and does not say that the edit has landed.
+So it does if C rewords another line. CONTROL=1: A changes the line below instead."""
 
 from story import *
 
@@ -10,7 +10,8 @@ for reworded in ("five", "four"):
     [f] = files(**{reworded: "1 2 3 four five six 7 8 9 10 11 12"})
     A.put(f, "1 2 3 four five SIX 7 8 9 10 11 12" if CONTROL else "1 2 3 7 8 9 10 11 12 four five six")
     landed = B.repo.land(f.replace("five", "b"), message="Edit")
-    C.merge(text(reworded).replace(reworded, "merged"))
+    merge = C.merge(text(reworded).replace(reworded, "merged"))
     B.repo.latest()
-    got[reworded] = B.repo.wait(landed, timeout=60).held
-verdict(not got["five"] and (CONTROL or got["four"]), got)
+    outcome = B.repo.wait(landed, timeout=60)
+    got[reworded] = outcome.held, outcome.files[0].merged_in == merge, "dropped" not in outcome.files[0].reason
+verdict(all(map(all, got.values())), got)

@@ -1,6 +1,6 @@
 """Bob moves a block within a file. Ann's removal of one of its lines is held. Bob decides by a merge that removes that line at its
 new place, and his result lists nothing as dropped.
-Wrong: Ann's `wait` says `held`, as dropped, though the tree has just what she asked for. Right: not held, as in 0.4.0.
+Wrong: Ann's `wait` says that it was dropped, though the tree has just what she asked for. Right: it names the merge by hand.
 `CONTROL=1` has Bob change the line below instead."""
 
 from clusterlab import *
@@ -19,4 +19,5 @@ conflict = bob.conflict(landed.conflicts[0])
 decided = bob.decide(conflict, content=conflict.text.replace("line 5\n", ""))
 "line 5\n" in tree(ann)["f"] and unset("the line is still there")
 outcome = ann.wait(landed, timeout=60)
-verdict(not outcome.held, "the decision has dropped", decided.dropped, "and Ann is told", outcome.files)
+is_named = outcome.files[0].merged_in == decided.op and "dropped" not in outcome.files[0].reason
+verdict(is_named, "the decision has dropped", decided.dropped, "and Ann is told", outcome.files)

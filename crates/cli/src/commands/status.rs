@@ -217,6 +217,10 @@ pub fn write_removals(out: &mut Out, removed: &[Setback]) -> Result<()> {
             Taken::Dropped => {
                 ("dropped  ", format!("the decision{by} left out your {op}, which `ogv show` still has"))
             }
+            Taken::MergedByHand => (
+                "merged   ",
+                format!("your {op} was merged by hand in the decision{by}, so see what is left of it"),
+            ),
             Taken::Undone => ("undone   ", format!("the undo{by} took back your {op}")),
         };
         writeln!(out, "{} {}: {what}", out.palette.paint(style::BAD, word), Safe::new(&path.0))?;

@@ -227,6 +227,8 @@ class Outcome:
     """Why it is held."""
     lines: list[Line] | None = field(default=None, repr=False, compare=False)
     """With `blame=True`, the file as it was read back."""
+    merged_in: str | None = field(default=None, repr=False, compare=False)
+    """The decision that has merged the file by hand. Only the file shows what is left of the edit."""
 
 
 @dataclass(slots=True)
@@ -260,7 +262,7 @@ class Landed:
     read_back: bool
     """False if its outcome could not be read in time. The lists are then empty, and `wait` fills them."""
     held: bool | None
-    """Whether any of it is out of the tree: waiting in a conflict, or dropped. `None` if it was not read back."""
+    """Whether any of it is out of the tree: in a conflict, dropped, or replaced by a merge by hand. `None` if not read back."""
     saved: bool
     """False after a dry run, and for a decision that came too late: look at the conflict again."""
     left: list[Left]

@@ -210,6 +210,7 @@ impl Draft {
     /// As [`Draft::decide`], with all that is known of the conflict.
     pub fn close(&mut self, case: &Case, decision: &Decision) -> Result<()> {
         let conflict = find_conflict(case.view, case.id)?;
+        self.note_decision(case, decision);
         match conflict.kind {
             ConflictKind::PathTaken => self.apart(|draft| draft.decide_path(case, conflict, decision)),
             ConflictKind::DeletedAndEdited => self.decide_deleted(case, conflict, decision),

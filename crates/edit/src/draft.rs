@@ -48,6 +48,8 @@ pub struct Draft {
     pub tolerant: BTreeSet<FileId>,
     /// Of a decision, the files that it takes out of the tree without settling an edit there.
     pub(crate) ousted: BTreeSet<FileId>,
+    /// Of a decision, what it is to say of some files and held edits.
+    pub(crate) treated: BTreeMap<EditId, crate::Treatment>,
     /// Of a decision, the key of each grant that has written in its files.
     pub keys: FxHashMap<OpId, PublicKey>,
     /// Of a decision, the held undos that [may have lost to another](crate::may_be_lost_undos), with all their operations.
@@ -362,6 +364,7 @@ impl Draft {
         self.tolerant.extend(other.tolerant);
         self.ousted.extend(other.ousted);
         self.recounts.extend(other.recounts);
+        self.treated.extend(other.treated);
         self.not_before = self.not_before.max(other.not_before);
         self.after_deletes = self.after_deletes.max(other.after_deletes);
         self.account.join(other.account);

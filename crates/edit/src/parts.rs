@@ -12,6 +12,7 @@ use crate::draft::Claiming;
 use crate::hunks::{Copied, FileDraft};
 use crate::reopen::{Copies, copies_in, original};
 use crate::split::{COPY_BYTES, Link, Scale, Size, split};
+use crate::treatment::{TREATS_LABEL, list_treated};
 use crate::{About, Draft, Outgoing, Sealed, Signer};
 
 /// The label that the operations of one undo share, where there are several.
@@ -250,11 +251,14 @@ impl Draft {
         self.naming_ousted(about)
     }
 
-    /// A decision names the files that it ousts.
+    /// A decision names the files that it ousts, and how it has treated others.
     pub(crate) fn naming_ousted<'a>(&self, mut about: Cow<'a, About>) -> Cow<'a, About> {
         // The nonce needs the last place.
         if !self.ousted.is_empty() && about.labels.len() + 1 < ogv_core::limits::LABELS {
             about.to_mut().labels.insert(ogv_core::OUSTS_LABEL.into(), ogv_core::list_ousted(&self.ousted));
+        }
+        if !self.treated.is_empty() && about.labels.len() + 1 < ogv_core::limits::LABELS {
+            about.to_mut().labels.insert(TREATS_LABEL.into(), list_treated(&self.treated));
         }
         about
     }

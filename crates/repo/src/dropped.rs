@@ -7,7 +7,7 @@ use ogv_core::api::Target;
 use ogv_core::{
     Edit, EditId, Fate, FileId, FileView, Hunk, OpId, Piece, Result, Signed, Span, Wanted, WantedConflicts,
 };
-use ogv_edit::Why;
+use ogv_edit::{Treatment, Why};
 
 use crate::files::files_of;
 use crate::undos::Undos;
@@ -33,6 +33,7 @@ pub(crate) fn deleted_by(Outcome { fate, view, .. }: &Outcome, own: &BTreeSet<Op
 
 struct Decision {
     id: OpId,
+    operations: Vec<Signed>,
     /// Its edits, by file.
     made: BTreeMap<FileId, Vec<Edit>>,
     /// The files that it creates.
@@ -105,7 +106,7 @@ impl Snapshot {
                     Entry::Vacant(unknown) => unknown.insert(self.decision_in(by.op, &asked).await?),
                 };
                 let own = own | &[copy.op].into();
-                if decision.takes(file, edit, &own) {
+                if decision.takes(file, edit, &own) || decision.makes_again(file, (edit, by), &own) {
                     continue;
                 } else if !decision.is_by_hand(file, edit) {
                     (outcome.why, outcome.merged_in) = (Some(Why::Dropped), None);
@@ -148,7 +149,7 @@ impl Snapshot {
             kept.extend(edit.keeps().iter().filter(|_| files.contains(&file)).map(|it| it.op));
             made.entry(file).or_default().push(edit.clone());
         }
-        Ok(Decision { id, kept: self.by_id(kept.into_iter().collect()).await?, made, created })
+        Ok(Decision { id, kept: self.by_id(kept.into_iter().collect()).await?, made, created, operations })
     }
 
     /// The last copy of `edit` that the undo of a decision has put back in a conflict, and what has become of that.
@@ -209,6 +210,27 @@ impl Decision {
         self.made.get(&file).map_or(&[], Vec::as_slice)
     }
 
+    fn says(&self, how: Treatment, file: FileId) -> bool {
+        self.operations.iter().any(|it| how.is_said_by(&it.op, file.0))
+    }
+
+    /// Whether its edit `by`, which settles `edit`, does that edit's work without quoting a line of it.
+    fn makes_again(&self, file: FileId, (edit, by): (&Edit, EditId), own: &BTreeSet<OpId>) -> bool {
+        let settler = self.operations.iter().find(|it| it.id == by.op);
+        let settler = settler.and_then(|it| it.op.edits().get(by.index as usize));
+        if edit.hunks().is_empty() || settler.is_none_or(|it| it.hunks().is_empty()) {
+            return false;
+        }
+        // It has not taken a removal if it has taken another's lines.
+        let here = self.edits_in(file);
+        let others = here.iter().flat_map(Edit::settles).map(|it| it.op).filter(|op| !own.contains(op));
+        let others = BTreeSet::from_iter(others);
+        self.says(Treatment::Merged, file)
+            || edit.pieces().next().is_none()
+                && !self.is_by_hand(file, edit)
+                && here.iter().all(|made| quoted(made).is_disjoint(&others))
+    }
+
     /// Whether it has changes of its own where `edit` could have gone. Nobody can tell whether those stand for that edit.
     fn is_by_hand(&self, file: FileId, edit: &Edit) -> bool {
         let created = self.created.iter().flat_map(|file| self.edits_in(*file).first());
@@ -217,9 +239,9 @@ impl Decision {
             Edit::Name { .. } => false,
             // Its lines may go to the file that has its path.
             Edit::Create { .. } => self.made.values().flatten().any(writes_anew),
-            Edit::Content { .. } if edit.pieces().next().is_some() => here.any(writes_anew),
             Edit::Content { .. } => {
-                here.any(|made| writes_anew(made) || made.hunks().iter().any(|it| it.lines.is_empty()))
+                let may_remove = edit.pieces().next().is_none() && self.says(Treatment::ByHand, file);
+                here.any(|made| writes_anew(made) || may_remove && !made.hunks().is_empty())
             }
         }
     }

@@ -76,6 +76,7 @@ impl Client {
             }
         };
         let (heir, dropped) = (contest.heir().await?, contest.dropped_by(&choice, kept));
+        contest.note_choice(&choice, &dropped, &mut draft);
         match contest.stuck.is_empty() {
             true => decide_path(&contest, &latest, choice, &mut draft).await,
             false => decide_stuck(&contest, choice, (kept, keeping), heir.as_ref(), &mut draft).await,

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ogv_core::api::Whose;
 use ogv_core::{Edit, EditId, Entry, FileId, OpId, RepoPath, Result, error};
 use ogv_edit::branch::WorkEdit;
-use ogv_edit::{Draft, Loss};
+use ogv_edit::{Draft, Loss, Treatment};
 
 use super::BranchAt;
 use super::conflicts::{Contest, is_idle};
@@ -48,6 +48,21 @@ impl Contest {
             BTreeSet::from_iter(works.flat_map(|it| self.at.branch().change_of(it.work)).map(|it| it.id));
         // Newest first, as an undo must go.
         self.file.stuck.iter().rev().copied().filter(|it| !spared.contains(it)).collect()
+    }
+
+    /// Has a decision say what its edits will not show.
+    pub(super) fn note_choice(&self, choice: &Choice, dropped: &[EditId], draft: &mut Draft) {
+        match choice {
+            Choice::All | Choice::Drop => {}
+            Choice::Merge(_) => draft.note_treatment(self.id.0, Treatment::Merged),
+            Choice::Keep(_) => {
+                let dropped = dropped.iter().filter_map(|it| self.at.edit(*it));
+                for held in dropped.filter(|it| it.edit.pieces().next().is_none()) {
+                    draft.note_treatment(held.id, Treatment::Dropped);
+                }
+            }
+            _ => draft.note_treatment(self.id.0, Treatment::ByHand),
+        }
     }
 
     /// Has each held contender say which other files would go with it.

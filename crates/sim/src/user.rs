@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures::TryStreamExt;
 use ogv_client::report::Conflict;
-use ogv_client::{Change, Choice, Landed, Listing, Parcel, Plan, Undo, Wish};
+use ogv_client::{Change, Choice, Conclusion, Landed, Listing, Parcel, Plan, Undo, Wish};
 use ogv_core::api::{Listed, Target};
 use ogv_core::{Basis, Code, Entry, Fate, FileView, Level, Mode, Proposal, RepoPath, Side, split_lines};
 use rand::Rng;
@@ -302,7 +302,7 @@ impl User {
         let fates =
             landed.files.iter().flat_map(|file| file.view.fates.iter().map(|it| (file.view.file, it)));
         ensure!(
-            !landed.held || !landed.read_back || landed.is_dropped() || !landed.conflicts.is_empty(),
+            landed.conclusion() != Conclusion::Held || !landed.conflicts.is_empty(),
             "Nothing dropped: {:?} is held, and its author is told of no conflict",
             landed.op
         );

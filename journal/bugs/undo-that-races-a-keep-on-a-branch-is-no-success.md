@@ -8,7 +8,10 @@ Area: Branches and review
 
 **Fix.** A node refuses a work that gives up an edit which unseen work has given up too, unless both only drop it.
 
-**Still open** if two nodes take the two before either has heard of the other (`drop-in-a-cut-off-region-meets-a-keep-on-its-branch.py`). No line is lost then. A rule of laying could make the later one stuck, but a stuck drop has no side to show or keep, so that was not built.
+**If two nodes take the two** before either has heard of the other, laying makes the drop stuck (`drop-in-a-cut-off-region-meets-a-keep-on-its-branch.py`). A stuck edit still settles, and a drop changes no line, so no stored tag changes. Its side is the reverse of the keep, as the keeper had the file.
+The works' numbers cannot show the race, as each side counts on by itself. The two standing together is proof enough, since an undo that has seen a keep gives that up too.
+
+**Wrong guess.** That a new rule of laying must change trees, and that a stuck drop has no side to show. To give each drop an empty hunk would have needed no rule, but the drop would then conflict with main's later edits.
 
 **Test.** `checks/bugs/tests/branches/undo-that-races-a-keep-on-a-branch-is-no-success.py`.
 

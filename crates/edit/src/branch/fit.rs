@@ -90,7 +90,7 @@ impl Moves<'_> {
     ) -> (LaidFile, Option<WorkEdit<'e>>) {
         // A file whose creation is held has no lines to build on.
         let mut file = base.filter(|view| !view.gaps.is_empty()).map(|view| Fitting::new(view.clone()));
-        let mut stuck = Vec::new();
+        let (mut stuck, outvoted) = (Vec::new(), self.branch.outvoted(edits));
         for together in edits.chunk_by(|a, b| a.id.op == b.id.op) {
             // A link holds a path and other files do not, so neither half of such a change is right alone.
             let before = together.iter().any(retypes).then(|| (file.clone(), stuck.len()));
@@ -98,6 +98,7 @@ impl Moves<'_> {
                 let fits = !self.branch.comes_too_late(each.edit)
                     && !self.branch.is_barred(each.id.op)
                     && !self.branch.is_overruled(each)
+                    && !outvoted.contains_key(&each.id)
                     && self.apply(&mut file, each);
                 stuck.extend((!fits).then_some(each.id));
             }

@@ -57,6 +57,26 @@ impl Branch {
         gone
     }
 
+    /// The drops and undos among a file's `edits` that give up an edit which a decision among them keeps, each with that
+    /// decision. Their authors cannot have heard of each other.
+    pub fn outvoted(&self, edits: &[WorkEdit]) -> BTreeMap<EditId, OpId> {
+        let (mut deciders, mut drops) = (BTreeMap::<EditId, Vec<_>>::new(), Vec::new());
+        for work in edits.chunk_by(|a, b| a.id.op == b.id.op) {
+            let settled = work.iter().flat_map(|it| it.edit.settles().iter().map(move |held| (*held, it)));
+            match work.iter().any(WorkEdit::changes) {
+                true => settled.for_each(|(held, _)| deciders.entry(held).or_default().push(work)),
+                // An undo of 0.4.0 left what a decision had kept.
+                false => drops.extend(settled.filter(|(_, it)| it.work.op.series().is_some())),
+            }
+        }
+        let outvoted = |(held, drop): (EditId, &WorkEdit)| {
+            let mut deciders = deciders.get(&held)?.iter().copied().flatten();
+            let held = self.all_edits(self.on_main(drop.edit.file(drop.id))).find(|it| it.id == held)?;
+            Some((drop.id, deciders.find(|it| it.keeps(&held))?.id.op))
+        };
+        drops.into_iter().filter_map(outvoted).collect()
+    }
+
     /// Its edits of a file that a `later` state has given up or brought back, in order.
     pub(super) fn turned_by(&self, later: &Branch, file: FileId) -> Vec<EditId> {
         let own = BTreeSet::from_iter(self.all_edits(self.on_main(file)).map(|it| it.id));

@@ -10,4 +10,6 @@ Area: Branches and review
 
 **Test.** `checks/bugs/tests/branches/stalled-work-leaves-a-release-line-its-tag.py`, `checks/bugs/tests/branches/release-line-keeps-its-tag-after-a-heal.py`.
 
-**Cost.** A branch that 0.4.0 has started keeps the old rule. Stalled work for the same base still joins a namesake.
+**A start of 0.4.0** keeps the old rule of laying. But if that gives its branch another base than the start has, clients refuse to read it or land on it, except at the cut of a tag (`stalled-work-swaps-no-base-of-an-old-start.py`).
+
+**Cost.** Stalled work for the same base still joins a namesake.

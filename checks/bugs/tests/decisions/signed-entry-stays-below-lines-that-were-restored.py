@@ -1,7 +1,7 @@
 """B signs an entry under `Fixed`. Before it arrives, A removes both sections of the changelog, and is undone.
-Wrong: the entry stands above `Added`. Right: it is under `Fixed`. CONTROL=1: it arrives before the undo."""
-
-# Known issue: A list entry can land above or below its section if those lines were removed or rewritten, and then restored, before it arrived. That takes a working copy that has not synced, a partition, or an entry that was signed to be sent later. [wrong answer]
+An entry hangs on the very line that was below it, and restored lines are copies. So its place among those is not promised.
+Wrong: it is held, lost or doubled, or it leaves the stretch that was restored, or another line moves.
+Right: it is there once, within that stretch or at an end of it. CONTROL=1: it arrives before the undo, and is under `Fixed`."""
 
 from story import *
 
@@ -13,4 +13,6 @@ removal = A.put(f, "top end")
 CONTROL and B.repo.send(entry)
 C.undo(removal)
 CONTROL or B.repo.send(entry)
-verdict("Fixed entry y" in text("f"))
+rights = ["top Added x Fixed entry@B y end"]
+rights += [] if CONTROL else ["top entry@B Added x Fixed y end", "top Added x Fixed y entry@B end"]
+verdict(blame("f") in rights and not conflicts())

@@ -189,6 +189,32 @@ fn a_file_keeps_its_path_through_a_change_of_mode_while_another_waits() {
     })
 }
 
+/// Release 0.4.0 signed such a drop as a plain delete, with no label that names the file.
+#[test]
+fn a_waiting_file_reads_as_dropped_only_if_its_delete_says_so() {
+    for is_labelled in [true, false] {
+        run(async |world| {
+            let [first, second] =
+                [world.plan('A', [create("f", "a\n")]).await, world.plan('B', [create("f", "b\n")]).await];
+            world.by('A').land(first, "").await.unwrap();
+            world.race(world.by('B'), second).await.unwrap();
+            let tree = world.tree().await;
+            let (decider, conflict) = (world.by('D'), world.only_conflict().await);
+            let mut plan = decider.plan_decision(&conflict.seen, Choice::Drop).await.unwrap();
+            if !is_labelled {
+                let view = decider.read(api::Target::File(conflict.file), Wanted::default()).await.unwrap();
+                plan.draft = Default::default();
+                plan.draft.delete(&view).unwrap();
+            }
+            decider.land(plan, "").await.unwrap();
+            assert_eq!((world.tree().await, world.open().await.len()), (tree, 0));
+            let outcome = decider.outcome(conflict.file.0.op).await.unwrap();
+            assert_eq!(outcome.is_dropped(), is_labelled);
+            assert!(!outcome.files[0].view.in_tree);
+        })
+    }
+}
+
 #[test]
 fn with_each_file_a_move_is_held_with_the_edit_of_its_file() {
     run(async |world| {

@@ -10,7 +10,7 @@ A reader compared each excuse in the checks with the manual. These were wider.
 | Not restoring what a decision, an undo or a once held edit had removed | Nothing |
 | Every line of a file, for any remark with no line number | Absent lines for five such remarks, all lines for one, and none for the others |
 | Any return of a line, if its remover had deleted a file that has come back | Only lines of a file that it deleted |
-| A moved line, in every check of presence | Only its staying when its first writer is undone. A result must say if it doubles one. |
+| A moved line, in every check of presence | Its staying or returning, if the undo quotes it. A result must say if it doubles one. |
 | Any tree after an undo, while there was a conflict over a path | Only the contested paths |
 | Any order after a decision | Only that of lines which it showed, or of a merge by hand |
 

@@ -2,16 +2,24 @@
 
 Area: Undo
 
-**Found by** the account of moved lines, with `OGV_SEED=7106`: "an undone line is back". C writes a line, A moves it, and C's merge by hand removes it. An undo of all of C's work brings the line back, and lists nothing as left.
+**Found by** the account of moved lines, with `OGV_SEED=7106`: "an undone line is back". C writes a line, A moves it, and C's merge by hand removes it. An undo of all of C's work brought the line back, and listed nothing as left.
+In the same way an undo left a moved line in, or doubled one that was cut in one edit and pasted in another. So did an undo on a branch, and a pick.
 
 **Cause.** A move is stored as a removal and an insertion, so the moved line is A's. Undoing the merge restores it like any line of A's, and undoing C's edit looks only for C's own line.
 The history has several races, which were first taken for the cause. The script needs none.
 
-**Fix.** None was tried, and the bug is open. `crates/edit/src/undone_moves.rs` pairs the ends of a move that is undone. The undo would have to pair those of the moves that stay, too.
+**Options.**
 
-**Test.** `checks/bugs/tests/undo/undo-brings-back-no-undone-line-that-was-moved.py`, which is expected to fail. This replays the history that first showed it:
+| Option | Why, or why not |
+|---|---|
+| Pair the ends of more moves | It is a guess by text, and a wrong one loses a line |
+| Refuse | The count cannot tell a move from a line that only reads the same. The undo of a runaway author would be refused for one such line. |
+| Count the result, and quote what does not add up | Chosen. A line too many can be seen, and the remark says which. |
 
-```sh
-OGV_HISTORY='[3,[{"action":{"Change":{"each_file":false,"parts":[[0,{"Reorder":[0,5]}]]}},"age":0,"races":false,"tick":1,"who":1},{"action":{"Change":{"each_file":false,"parts":[[0,{"Edit":[[0,0,0]]}]]}},"age":0,"races":false,"tick":1500,"who":0},{"action":{"Change":{"each_file":false,"parts":[[1,"Link"]]}},"age":0,"races":false,"tick":1500,"who":2},{"action":{"Change":{"each_file":false,"parts":[[1,{"Reorder":[3,10]}]]}},"age":1,"races":false,"tick":1500,"who":0},{"action":{"UndoAuthor":{"author":1}},"age":0,"races":false,"tick":1500,"who":2},{"action":{"Decide":{"conflict":0,"how":"All"}},"age":0,"races":false,"tick":400,"who":0},{"action":{"Change":{"each_file":false,"parts":[[0,{"Edit":[[0,0,0],[5,2,0],[6,0,0]]}],[1,{"Edit":[[0,0,0]]}]]}},"age":1,"races":false,"tick":400,"who":2},{"action":"Repeat","age":0,"races":false,"tick":0,"who":1},{"action":{"Change":{"each_file":false,"parts":[[1,{"Edit":[[0,0,0]]}]]}},"age":2,"races":false,"tick":0,"who":1},{"action":{"Change":{"each_file":false,"parts":[[0,{"Append":2}]]}},"age":0,"races":false,"tick":1500,"who":1},{"action":{"Change":{"each_file":true,"parts":[[1,{"Edit":[[0,0,1],[0,0,2],[2,2,1]]}],[0,{"Append":1}]]}},"age":0,"races":false,"tick":1,"who":2},{"action":{"Undo":{"target":4}},"age":1,"races":false,"tick":1,"who":3},{"action":{"Change":{"each_file":false,"parts":[[0,"Delete"]]}},"age":10,"races":false,"tick":-700,"who":1},{"action":"Repeat","age":0,"races":false,"tick":0,"who":1},{"action":{"Decide":{"conflict":0,"how":{"Keep":2}}},"age":5,"races":false,"tick":-700,"who":3},{"action":{"Decide":{"conflict":0,"how":{"Keep":3}}},"age":1,"races":false,"tick":1,"who":3},{"action":{"Change":{"each_file":false,"parts":[[0,{"Append":1}]]}},"age":0,"races":false,"tick":1,"who":3},{"action":{"UndoAuthor":{"author":1}},"age":0,"races":false,"tick":0,"who":0},{"action":{"Decide":{"conflict":0,"how":{"Keep":0}}},"age":1,"races":false,"tick":1,"who":0},{"action":{"Change":{"each_file":false,"parts":[[0,{"Edit":[[0,0,0]]}]]}},"age":0,"races":false,"tick":1,"who":0},{"action":{"Change":{"each_file":false,"parts":[[0,{"Reorder":[11,9]}],[3,{"Reorder":[11,0]}],[2,"Link"]]}},"age":0,"races":true,"tick":1500,"who":0},{"action":{"Undo":{"target":5}},"age":0,"races":true,"tick":1,"who":1},{"action":{"Decide":{"conflict":2,"how":"Replace"}},"age":0,"races":true,"tick":0,"who":2},{"action":{"Change":{"each_file":false,"parts":[[3,{"Reorder":[11,5]}],[3,{"Edit":[[7,2,0]]}]]}},"age":5,"races":false,"tick":1,"who":2},{"action":{"Decide":{"conflict":2,"how":{"Keep":2}}},"age":0,"races":true,"tick":1,"who":3},{"action":{"UndoAuthor":{"author":2}},"age":3,"races":true,"tick":-700,"who":1}]]' \
-  cargo test -p ogv-client --test lines so_is_every_line_when_some_are_moved
-```
+**Fix.** `crates/edit/src/lookalikes.rs` is the one count. Main's ledger, a branch's two layings and a three-way merge each sort their lines for it. Its remarks join the account last, since a remark of any other kind means that the undo is partial, which keeps held copies from being dropped.
+
+**Wrong guesses.** That a merged work's undo could be counted from its two sides: those have all the later work of its branch, so a pasted line looked old. That a line which still stands cannot have been moved: an undo of an undo revives the move, and takes the line out in the same step.
+
+**Cost.** If anyone else has worked in the file since, an undo fetches the operations that wrote the lines which it brings back. A move to another file is not counted.
+
+**Test.** `checks/bugs/tests/undo/undo-brings-back-no-undone-line-that-was-moved.py`, `undo-names-each-line-that-does-not-add-up.py`, and `branches/pick-names-each-line-that-does-not-add-up.py`.

@@ -6,7 +6,7 @@ Area: Branches and review
 
 **Cause.** The undo only compared the files before and after the decision.
 
-**Fix.** It names the settled edits under `left`, and the authors of kept lines under `dropped`. No conflict opens, since a merge can leave none.
+**Fix.** If kept lines would go, the undo is refused unless it names paths. It cannot be refused outright, as nothing else takes a kept edit back in a protected path. With paths, it names the settled edits under `left`, and the authors of kept lines under `dropped`. No conflict opens, since a merge can leave none.
 
 **Test.** `checks/bugs/tests/branches/undo-of-mains-decision-on-a-branch-loses-no-line-in-silence.py`.
 

@@ -40,6 +40,8 @@ pub struct Draft {
     /// Of an undo, the files in which it leaves lines or a name, because others have since changed them or taken
     /// the old path.
     pub outdone: BTreeSet<FileId>,
+    /// Of an undo, the texts that [do not add up](Draft::name_lookalikes) in each file.
+    pub(crate) lookalikes: BTreeMap<FileId, Vec<crate::Left>>,
     /// Of an undo, the conflicts that it opens again, by the ids that they had.
     pub reopens: BTreeSet<ConflictId>,
     /// Of an undo, the held copies that outlive the undos which made them, as nothing else has their lines.

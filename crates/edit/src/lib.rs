@@ -35,6 +35,7 @@ mod ledger;
 mod line;
 mod line_set;
 mod line_starts;
+mod lookalikes;
 mod lost_undo;
 mod markers;
 mod merge;

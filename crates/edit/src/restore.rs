@@ -7,7 +7,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::anchors::anchors;
 use crate::ledger::{Ledger, Net, Request, Tally, Void, gap_makers};
-use crate::line::{Line, LineId, ending, finished, ids, is_same_text, is_worded, join, run_of};
+use crate::line::{Line, LineId, ending, finished, ids, is_same_text, join, run_of};
+use crate::lookalikes::Count;
 use crate::order::{Order, Place};
 use crate::rewrite::Rewrite;
 use crate::struck::with_struck;
@@ -21,7 +22,9 @@ pub(crate) struct Restored<'a> {
     pub rewrite: Rewrite<'a>,
     /// Each with the edit that stood in the way, if one did.
     pub left: Vec<(Left, Option<Source>)>,
-    /// Whether some of that is left because it has since been changed.
+    /// What does not add up in the result, although nothing is left for it.
+    pub lookalikes: Vec<Left>,
+    /// Whether something is left because it has since been changed.
     pub is_rewritten: bool,
     /// Whether no line remains.
     pub is_emptied: bool,
@@ -202,6 +205,7 @@ pub(crate) fn restore(request: Request) -> Restored {
 
     let mut placed = work.in_order();
     work.put_around(&mut placed, &typed_back);
+    let lookalikes = work.count(&whenever).remarks(&view.last_entry.path);
     let usual = if trace.gone.iter().any(|gone| gone.is_crlf) { &b"\r\n"[..] } else { b"\n" };
     let are_void = FxHashSet::from_iter(after.void.iter().map(|it| std::ptr::from_ref::<Net>(it.hunk)));
     let lifted = before.void.iter().filter(|it| !are_void.contains(&std::ptr::from_ref(it.hunk)));
@@ -236,6 +240,7 @@ pub(crate) fn restore(request: Request) -> Restored {
     Restored {
         rewrite,
         left: left.collect(),
+        lookalikes,
         is_rewritten,
         is_emptied: coming.is_empty() && !stays.contains(&true),
         brings_back: !coming.is_empty(),
@@ -415,6 +420,67 @@ impl<'a, 'l, 'g> Restoring<'a, 'l, 'g> {
         Some(texts)
     }
 
+    /// Whether a standing line has come into the file after an edit.
+    fn came_after(&self, line: &Line, edit: SourceIx) -> bool {
+        match line.id().and_then(|id| self.entered.get(&id)) {
+            Some(entered) => self.moments.get(&edit).is_some_and(|applied| entered > applied),
+            None => {
+                line.origin.is_some_and(|(writer, _)| writer.stamp > self.request.view.source(edit).stamp)
+            }
+        }
+    }
+
+    /// The texts of the result, beside those of the undone lines that others had taken out already.
+    fn count(&self, voids: &Voids) -> Count<'_> {
+        let (Request { view, targets, .. }, mut count) = (self.request, Count::default());
+        let returning = FxHashSet::from_iter(self.coming.iter().filter_map(|&at| self.ghosts[at].0.id()));
+        let is_missed = |id: &LineId, by: SourceIx| {
+            let remover = view.source(by).edit.op;
+            voids.undone_at(id.0.op).is_some()
+                && voids.undone_at(remover).is_none()
+                && !voids.is_undo(remover)
+                // A move that is known for one has been left as it is.
+                && self.ledger.moved_from.get(id).is_none_or(|it| returning.contains(it))
+        };
+        let (mut edits, mut removers) = (FxHashMap::<SourceIx, Vec<&[u8]>>::default(), BTreeSet::new());
+        for (at, (line, gone)) in self.ghosts.iter().enumerate() {
+            let Some((id, (source, number))) = line.id().zip(line.copy) else { continue };
+            let texts = match () {
+                () if self.ledger.standing.contains_key(&id) => continue,
+                () if self.coming.contains(&at) => &mut count.placed,
+                () if !is_missed(&id, gone.by) => continue,
+                () if targets.contains(&id.0.op) => &mut count.missed,
+                () => &mut count.missed_before,
+            };
+            let lines =
+                edits.entry(source).or_insert_with(|| self.request.lines_of(source).unwrap_or_default());
+            texts.extend(lines.get(number as usize));
+            removers.insert(gone.by);
+        }
+        // Such a line still stands if its remover was undone, and counts again from now on.
+        for step in &self.ledger.steps {
+            let old = step.hunks.iter().flat_map(|it| &it.old).filter(|id| is_missed(id, step.edit.source));
+            let going = old.filter_map(|id| self.ledger.standing.get(id)).filter(|&&at| !self.stays[at]);
+            count.missed.extend(going.map(|&at| &self.standing[at].text[..]));
+        }
+        // An edit that took out a line which comes back may have moved it, however long ago that was.
+        let steps = self.ledger.steps.iter().flat_map(|step| step.taken.iter().chain([step]));
+        let movers =
+            steps.filter(|it| it.hunks.iter().flat_map(|it| &it.old).any(|id| returning.contains(id)));
+        let movers = FxHashSet::from_iter(movers.map(|it| it.id));
+        let first = removers.iter().copied().min_by_key(|&it| view.source(it).stamp);
+        let first_applied = removers.iter().filter_map(|it| Some((self.moments.get(it)?, *it))).min();
+        for (line, _) in self.standing.iter().zip(&self.stays).filter(|(_, stays)| **stays && first.is_some())
+        {
+            let is_of_a_remover = line.copy.is_some_and(|it| removers.contains(&it.0))
+                || line.id().is_some_and(|id| movers.contains(&id.0));
+            let mut since = first.into_iter().chain(first_applied.map(|it| it.1));
+            let is_newer = is_of_a_remover || since.any(|it| self.came_after(line, it));
+            if is_newer { &mut count.newer } else { &mut count.older }.push(&line.text);
+        }
+        count
+    }
+
     /// A line that equals only a part of what comes back may have been meant for the text beside it.
     fn name_shared_lines(&mut self, typed_back: &BTreeMap<usize, usize>) {
         let removal = |at: &usize| (self.ghosts[*at].1.at, self.ghosts[*at].1.by);
@@ -449,8 +515,8 @@ impl<'a, 'l, 'g> Restoring<'a, 'l, 'g> {
     }
 
     /// The ghosts whose text someone has since put in their place again, each with that standing line. That is so if
-    /// all of their stretch is there, or nothing else is. Any new text may share a line with it. The `known` pairs
-    /// are included, and their lines stand for no other ghost.
+    /// all of their stretch is there, as any new text may share a line with it. The `known` pairs are included, and
+    /// their lines stand for no other ghost.
     fn typed_back(&self, ghosts: &BTreeSet<usize>, known: &BTreeMap<usize, usize>) -> BTreeMap<usize, usize> {
         let (ghosts, mut found) = (Vec::from_iter(ghosts.iter().copied()), known.clone());
         let paired = FxHashSet::from_iter(known.values());
@@ -461,12 +527,7 @@ impl<'a, 'l, 'g> Restoring<'a, 'l, 'g> {
             ghosts.chunk_by(|a, b| removal(a) == removal(b)).filter(|it| disturbed.contains(&removal(&it[0])))
         {
             let (gap, by) = removal(&stretch[0]);
-            let is_newer = |(_, line): &(usize, &Line)| match line.id().and_then(|id| self.entered.get(&id)) {
-                Some(entered) => self.moments.get(&by).is_some_and(|removed| entered > removed),
-                None => {
-                    line.origin.is_some_and(|(writer, _)| writer.stamp > self.request.view.source(by).stamp)
-                }
-            };
+            let is_newer = |(_, line): &(usize, &Line)| self.came_after(line, by);
             let staying = |at: usize| self.stays[at].then(|| (at, &self.standing[at]));
             let mut newer = Vec::from_iter((0..gap as usize).rev().filter_map(staying).take_while(is_newer));
             newer.reverse();
@@ -477,11 +538,6 @@ impl<'a, 'l, 'g> Restoring<'a, 'l, 'g> {
             let mut runs = newer.windows(texts.len());
             if let Some(run) = runs.find(|run| run.iter().zip(&texts).all(|(it, text)| is_same(it.1, text))) {
                 found.extend(stretch.iter().zip(run).map(|(ghost, it)| (*ghost, it.0)));
-            } else if newer.iter().any(|it| is_worded(&it.1.text)) {
-                let mut old = stretch.iter().zip(&texts);
-                let pairs =
-                    newer.iter().map(|(at, line)| Some((*old.find(|it| is_same(line, it.1))?.0, *at)));
-                found.extend(pairs.collect::<Option<Vec<_>>>().unwrap_or_default());
             }
         }
         found

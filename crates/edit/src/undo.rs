@@ -101,7 +101,14 @@ pub fn needs_operations<'a>(view: &'a FileView, undone: &'a Undone) -> impl Iter
     let end = undone_writers.enumerate().filter(|(_, is_undone)| !is_undone).last().map_or(0, |it| it.0);
     let gone = view.trace.iter().flat_map(|trace| &trace.gone);
     let texts = texts.into_iter().chain(gone.filter(move |it| is_unfinished && it.at as usize >= end));
-    let texts = texts.filter(move |it| writers.contains(&view.source(it.lines.edit).edit));
+    // What comes back is counted against what others have written or removed since.
+    let since = view.sources.iter().filter(|it| asked.contains(&it.edit.op)).map(|it| it.stamp).min();
+    let is_alone = view.sources.iter().enumerate().all(|(at, it)| {
+        let is_traced = || view.trace.iter().flat_map(|it| &it.edits).any(|it| it.source as usize == at);
+        undone.contains_key(&it.edit.op) || Some(it.stamp) <= since && (at == 0 || !is_traced())
+    });
+    let counted = view.trace.iter().flat_map(|trace| &trace.gone).filter(move |_| !is_alone);
+    let texts = texts.chain(counted).filter(move |it| writers.contains(&view.source(it.lines.edit).edit));
     let texts = texts.map(|it| view.copyable(it.lines).edit);
     // Only its operation says where a held insertion was meant to go, among the lines that come back.
     let edits = view.trace.iter().flat_map(|trace| &trace.edits);
@@ -318,6 +325,13 @@ impl Draft {
         Ok(())
     }
 
+    /// Adds to an undo's account what does not add up in its files. Until then, that lists only what it has left.
+    pub fn name_lookalikes(&mut self) {
+        let found = std::mem::take(&mut self.lookalikes).into_iter();
+        let found = found.filter(|(file, _)| self.targets.contains_key(file)).flat_map(|(_, all)| all);
+        self.account.left.extend(found.map(|it| (it, None)));
+    }
+
     /// The files in which an undo would only mark its place.
     pub fn only_marked(&self) -> Vec<FileId> {
         let marked = self.changed.iter().filter(|(_, it)| it.edits.is_empty() && it.place.is_some());
@@ -351,6 +365,7 @@ impl Draft {
         let Restored {
             mut rewrite,
             mut left,
+            lookalikes,
             is_rewritten,
             is_emptied,
             brings_back: restores,
@@ -438,6 +453,7 @@ impl Draft {
                         took_lines = false;
                     }
                 }
+                self.lookalikes.extend(took_lines.then_some((view.file, lookalikes)));
                 let undone = undo.void_names();
                 self.name_as_before(view, entry, |named| undone.contains(&named.source))?;
             }

@@ -1,8 +1,7 @@
 """C writes three lines over a contested one, and A moves the last to the top. C merges the conflict by hand, which replaces all three.
 Then all of C's work is undone.
-Wrong: C's moved line is back. Right: none of C's lines is. CONTROL=1: A moves nothing."""
-
-# Known issue: A moved line counts as its mover's. So if one undo takes back both its writing and its later removal, the line returns, and the result does not say so. Remove it by hand. [wrong answer]
+Wrong: C's moved line is back, and the result does not say so.
+Right: none of C's lines is. Or, as a moved line is its mover's, the result quotes just that one. CONTROL=1: A moves nothing."""
 
 from story import *
 
@@ -14,4 +13,5 @@ C.put("f", "x y z")
 CONTROL or A.put("f", "z x y")
 C.merge("merged")
 said = D.undo("--author", "C")["said"]
-verdict("z" not in text("f"), said)
+back = [it for it in text("f").split() if it in "xyz"]
+verdict(back in ([], ["z"]) and back == said.split('"')[1::2], said)

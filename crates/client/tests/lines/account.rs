@@ -18,7 +18,7 @@ use crate::model::{
     BRACE, Model, Record, State, Verdict, Words, new_lines, removed_by, shown, struck, words,
 };
 use crate::require;
-use crate::undone::{Taking, listed_in, pairs};
+use crate::undone::{Taking, listed_in, pairs, quoted_in};
 use crate::world::{NAMES, World, create, run_at, write};
 
 const PATHS: [&str; 5] = ["f", "g", "h", "i", "h/x"];
@@ -762,6 +762,7 @@ impl Play {
             Err(error) if error.message.contains("nothing is left") => {
                 self.story.push(format!("    -> {}", error.message));
                 taking.left = self.model.meant_by(&listed_in(&error), read);
+                taking.quoted = quoted_in(&listed_in(&error));
                 None
             }
             plan => {
@@ -799,6 +800,7 @@ impl Play {
             record.copies.retain(|op| self.model.records.iter().all(|it| it.op != *op));
             (taking.own, taking.left) =
                 (Some(self.model.records.len()), self.model.meant_by(&landed.left, read));
+            taking.quoted = quoted_in(&landed.left);
             taking.is_fresh &= !landed.held;
             taking.is_held = landed.held;
             self.note(step.who, landed, record, &Words::new());

@@ -85,6 +85,13 @@ fn moved(word: &'static str) -> impl Fn(&mut Model, &State) {
     }
 }
 
+fn quoted(word: &'static str, vary: Variation) -> impl Fn(&mut Model, &State) {
+    move |model, before| {
+        vary(model, before);
+        model.takings[1].quoted = set(word);
+    }
+}
+
 fn undone(record: usize) -> impl Fn(&mut Model, &State) {
     move |model, _| model.takings.insert(0, Taking { targets: vec![record], ..Taking::default() })
 }
@@ -102,8 +109,19 @@ fn a_line_that_an_undo_leaves_is_found() {
     only_these_excuse(
         "a old new b",
         "an undo left new",
-        &[&held, &late_for("new"), &moved("new"), &remark("what its decision chose and dropped stays so")],
-        &[&late_for("a"), &moved("a"), &remark("the file stays, as"), &remark("the file has been deleted")],
+        &[
+            &held,
+            &late_for("new"),
+            &quoted("new", &moved("new")),
+            &remark("what its decision chose and dropped stays so"),
+        ],
+        &[
+            &late_for("a"),
+            &moved("new"),
+            &quoted("new", &moved("a")),
+            &remark("the file stays, as"),
+            &remark("the file has been deleted"),
+        ],
     );
 }
 
@@ -136,6 +154,7 @@ fn a_removed_line_that_returns_is_found() {
             &restored(1, "cut"),
             &|it, _| it.records[1].was_held = true,
             &late_for("cut"),
+            &quoted("cut", &moved("cut")),
             &|it, _| it.records[1].displaced = set("cut"),
         ],
         &[
@@ -145,6 +164,7 @@ fn a_removed_line_that_returns_is_found() {
             &held,
             &late_for("a"),
             &moved("cut"),
+            &quoted("cut", &moved("a")),
             &|it, _| it.records[1].displaced = set("a"),
         ],
     );

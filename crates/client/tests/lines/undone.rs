@@ -35,6 +35,8 @@ pub struct Taking {
     pub unseen: Words,
     /// The lines of which it said that they stay in, or may stay out.
     pub left: Words,
+    /// The texts that it quoted, as they do not add up.
+    pub quoted: Words,
 }
 
 impl Model {
@@ -124,12 +126,16 @@ impl Model {
         let past = &self.records[..undo.own.unwrap_or(self.records.len())];
         let is_unique = |word: &&String| self.is_written_once(word) && !undo.unseen.contains(*word);
         let (was, is) = (before.in_tree(), after.in_tree());
+        // A line that was moved is its mover's work, so an undo can only name it.
+        let is_named =
+            |word: &String| undo.quoted.contains(word) && past.iter().any(|it| it.moved.contains(word));
         for &at in undo.targets.iter().filter(|_| !undo.is_held) {
             let Record { wrote, took, gone, .. } = &past[at];
             for word in wrote.iter().filter(is_unique).filter(|word| is.contains(*word)) {
-                // A line that was moved is its mover's work.
-                let is_moved = past.iter().any(|it| it.moved.contains(word));
-                require!(is_moved || undo.left.contains(word), "an undo left {word}, and did not say so");
+                require!(
+                    is_named(word) || undo.left.contains(word),
+                    "an undo left {word}, and did not say so"
+                );
             }
             for word in took.intersection(gone).filter(is_unique).filter(|word| !is.contains(*word)) {
                 let mut others = past.iter().enumerate().filter(|(other, it)| *other != at && !it.is_undo);
@@ -141,7 +147,7 @@ impl Model {
                 );
             }
         }
-        for word in is.difference(&was).filter(is_unique) {
+        for word in is.difference(&was).filter(is_unique).filter(|word| !is_named(word)) {
             let last = past.iter().rposition(|it| it.took.contains(word) || it.gave.contains(word));
             let remover = last.filter(|&at| !past[at].is_undo && past[at].gone.contains(word));
             let remover =
@@ -246,6 +252,11 @@ pub fn pairs(view: &FileView) -> Vec<(Line, Line)> {
     let lines = lines_in(view, &view.lines);
     let below = |at: usize| lines[at + 1..].iter().map(move |b| (at, b));
     (0..lines.len()).flat_map(below).map(|(at, b)| (lines[at].clone(), b.clone())).collect()
+}
+
+/// The texts that some remarks quote.
+pub fn quoted_in(left: &[Left]) -> Words {
+    left.iter().flat_map(|it| it.reason.split('"').skip(1).step_by(2)).map(str::to_owned).collect()
 }
 
 /// What a refusal lists as left.

@@ -11,11 +11,14 @@ use super::lay::have_same_lines;
 use super::moved::{miscounted, taken_back};
 use super::net::differences;
 use super::{Base, Branch, Needs, WorkEdit};
-use crate::line::{Line, LineId, ending, finished, ids, is_opaque, is_same_text, join, line_ids, lines_of};
+use crate::line::{
+    Line, LineId, ending, finished, id_set, ids, is_opaque, is_same_text, join, line_ids, lines_of,
+};
+use crate::lookalikes::Count;
 use crate::merge::{Equal, merge_changes, merge_identified};
 use crate::newcomers::{inserted, with_newcomers};
 use crate::swaps::{takes_in_an_edit, with_moves_joined};
-use crate::{Change, Draft, Grain, diff, is_binary, is_blob, miscounts};
+use crate::{Change, Draft, Grain, Left, diff, is_binary, is_blob, miscounts};
 
 /// A change to one file, as two whole versions of it. `None` is a file that was never created.
 #[derive(Clone, Debug, Default)]
@@ -183,6 +186,32 @@ impl Sides {
     pub fn is_partly_in(&self, now: Option<&FileView>) -> bool {
         let [base, now] = [self.base.as_ref(), now].map(|view| FxHashSet::from_iter(ids(&lines(view))));
         ids(&lines(self.ours.as_ref())).any(|id| now.contains(&id) && !base.contains(&id))
+    }
+
+    /// Names the texts that do not add up once the change is made again in the file as it is `now`.
+    pub fn lookalikes(&self, now: &FileView, grain: Grain) -> Vec<Left> {
+        let all = [self.base.as_ref(), self.ours.as_ref(), Some(now)].map(lines);
+        let Some(result) =
+            self.changes_lines().then(|| merged(all.clone(), &OnClash::Refuse(grain))).flatten()
+        else {
+            return Vec::new();
+        };
+        let ([had, wanted, has], mut count) = (all.each_ref().map(|it| id_set(it)), Count::default());
+        let is_in = |set: &FxHashSet<LineId>, line: &Line| line.id().is_some_and(|id| set.contains(&id));
+        for line in &result {
+            let texts = match () {
+                () if !is_in(&has, line) => &mut count.placed,
+                () if is_in(&had, line) || is_in(&wanted, line) => &mut count.older,
+                () => &mut count.newer,
+            };
+            texts.push(&line.text);
+        }
+        let missed = all[0].iter().filter(|it| !is_in(&wanted, it) && !is_in(&has, it));
+        // A line is not missed if an equal one goes in its place.
+        let staying = id_set(&result);
+        let taken = FxHashSet::from_iter(all[2].iter().filter(|it| !is_in(&staying, it)).map(Line::bare));
+        count.missed.extend(missed.filter(|it| !taken.contains(it.bare())).map(|it| &it.text[..]));
+        count.remarks(&now.last_entry.path)
     }
 
     /// Whether this change, which is a decision's, does anything that none of the `held` ones did.

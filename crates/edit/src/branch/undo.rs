@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::{Edit, EditId, FileId, OpId};
 
-use super::{Branch, Laid, WorkEdit};
-use crate::Draft;
+use super::{Base, Branch, Laid, WorkEdit};
+use crate::line::{id_set, lines_of};
+use crate::lookalikes::Count;
+use crate::{Draft, Left};
 
 /// What an undo of some works does to their branch.
 pub struct Undoing {
@@ -180,6 +182,28 @@ impl Undoing {
                 || file.is_pathless && !was.is_some_and(|it| it.is_pathless) && !comes_back()
         });
         found.map(|(id, _)| id)
+    }
+
+    /// Names the lines that come back although others have written the same since. `before` is laid from `old`.
+    pub fn lookalikes(&self, old: &Branch, [before, after]: [&Laid; 2], base: &Base) -> Vec<Left> {
+        let of_file = |(&file, undone): (&FileId, &BTreeMap<EditId, bool>)| {
+            let views = [before, after].map(|it| it.view(file).or(base.file(file)).filter(|it| it.in_tree));
+            let (views, undone) =
+                ([views[0]?, views[1]?], old.all_edits(file).filter(|it| undone.contains_key(&it.id)));
+            let (since, [now, result]) =
+                (undone.map(|it| it.work.op.stamp).min()?, views.map(|it| lines_of(it, &it.lines)));
+            let (standing, mut count) = (id_set(&now), Count::default());
+            for line in &result {
+                let texts = match line.origin {
+                    Some((writer, number)) if !standing.contains(&(writer.edit, number)) => &mut count.placed,
+                    Some((writer, _)) if writer.stamp > since => &mut count.newer,
+                    _ => &mut count.older,
+                };
+                texts.push(&line.text);
+            }
+            Some(count.remarks(&views[1].last_entry.path))
+        };
+        self.edits.iter().filter_map(of_file).flatten().collect()
     }
 
     /// The work that does it.

@@ -18,4 +18,4 @@ Area: Working copies
 
 **Test.** In `checks/bugs/tests/copies/`: `what-an-empty-mount-hides-is-left-alone.py`, `sync-brings-no-half-of-a-change-to-a-mounted-file.py`, `sync-adds-moves-and-removes-in-a-mounted-directory.py`, `land-in-a-nested-git-worktree-takes-no-second-tree.py` and `status-works-where-the-copys-data-is-read-only.py`.
 
-**Cost.** A sync makes two more `statx` calls for each file that it brings. One that is killed may leave an `.ogv` directory in a mounted one, which no scan looks into.
+**Cost.** A sync makes two more `statx` calls for each file that it brings. One that is killed leaves an `.ogv` directory in a mounted one, until the next sync that brings something.

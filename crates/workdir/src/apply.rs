@@ -340,7 +340,6 @@ impl WorkingCopy {
             }
             self.commit(&updates, state)?;
         }
-        on_mounts.iter().try_for_each(|(directory, handle)| self.remove_staging(directory, handle))?;
         self.clear_staging()?;
         Ok(synced)
     }

@@ -183,6 +183,7 @@ impl WorkingCopy {
     }
 
     fn clear_staging(&self) -> Result<()> {
+        self.clear_stagings_on_mounts()?;
         crate::flush::remove_files(&self.staging()?);
         fs::remove_dir_all(self.home.file("staged")).map_err(failed("remove", STAGING))
     }

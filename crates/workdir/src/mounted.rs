@@ -3,18 +3,23 @@
 //! No rename crosses a mount. So the staged files of such a directory are copied to a staging directory on its own mount
 //! before the steps are saved, and the steps are taken from there.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::OwnedFd;
 use std::time::SystemTime;
 
 use ogv_core::{RepoPath, Result};
+use rayon::prelude::*;
 use rustix::fs::{self, AtFlags};
 
 use crate::WorkingCopy;
 use crate::access::{self, Access};
+use crate::sealed::{seal, unseal};
 use crate::state::State;
 use crate::step::{Step, staged_name};
 use crate::tree::{self, Local, failed, join, split};
+
+/// Names those staging directories.
+const LIST: &str = "staged/mounted";
 
 impl WorkingCopy {
     /// The mounted directory in which the whole step can be taken, if there is one. `own` is the mount of `.ogv`.
@@ -39,17 +44,20 @@ impl WorkingCopy {
         let name =
             format!(".ogv/staged-{:x}", SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos());
         let (own, mut copies) = (self.tree.mount_of(&".ogv".into()), Vec::new());
-        for step in &state.steps {
-            let Some(top) = self.mounted_place(step, own) else { continue };
-            let (directory, file) = (join(&top, name.as_bytes()), staged_name(step.file));
+        let place = |step: &Step| Some((step.file, join(&self.mounted_place(step, own)?, name.as_bytes())));
+        state.staged_on_mounts = state.steps.par_iter().filter_map(place).collect();
+        if !state.staged_on_mounts.is_empty() {
+            self.home.write(LIST, &seal(&BTreeSet::from_iter(state.staged_on_mounts.values())))?;
+        }
+        for (&file, directory) in &state.staged_on_mounts {
+            let file = staged_name(file);
             let to = self
                 .tree
-                .directory(&directory, true)?
-                .ok_or_else(|| failed("write", &directory)(rustix::io::Errno::NOTDIR))?;
+                .directory(directory, true)?
+                .ok_or_else(|| failed("write", directory)(rustix::io::Errno::NOTDIR))?;
             access::make_private(&to);
-            copy(&self.staging()?, &to, &file).map_err(failed("write", &directory))?;
-            copies.push(join(&directory, &file));
-            state.staged_on_mounts.insert(step.file, directory);
+            copy(&self.staging()?, &to, &file).map_err(failed("write", directory))?;
+            copies.push(join(directory, &file));
         }
         self.tree.flush_each(copies.iter(), true)
     }
@@ -57,15 +65,20 @@ impl WorkingCopy {
     /// Those that the saved steps use. One is missing if its mount is.
     pub(crate) fn stagings_on_mounts(&self) -> Result<BTreeMap<RepoPath, OwnedFd>> {
         let mut found = BTreeMap::new();
-        for directory in std::collections::BTreeSet::from_iter(self.state.staged_on_mounts.values()) {
+        for directory in BTreeSet::from_iter(self.state.staged_on_mounts.values()) {
             found.extend(self.tree.directory(directory, false)?.map(|it| (directory.clone(), it)));
         }
         Ok(found)
     }
 
-    pub(crate) fn remove_staging(&self, directory: &RepoPath, handle: &OwnedFd) -> Result<()> {
-        crate::flush::remove_files(handle);
-        self.tree.prune(&join(directory, b"file"))
+    /// Also those of a sync that was killed before it had saved its steps.
+    pub(crate) fn clear_stagings_on_mounts(&self) -> Result<()> {
+        let listed: Option<BTreeSet<RepoPath>> = self.home.read(LIST)?.as_deref().map(unseal).transpose()?;
+        for directory in listed.unwrap_or_default() {
+            self.tree.directory(&directory, false)?.inspect(crate::flush::remove_files);
+            self.tree.prune(&join(&directory, b"file"))?;
+        }
+        Ok(())
     }
 }
 

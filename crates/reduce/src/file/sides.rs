@@ -16,7 +16,7 @@ use super::reader::{Reader, Sources};
 use crate::Set;
 use crate::track::Lookup;
 use crate::track::record::{CREATE, Record, Ref, Shape};
-use crate::track::runs::{NONE, Runs};
+use crate::track::runs::{NONE, Run, Runs};
 
 /// A hunk costs as much as this many runs.
 const STEPS_FOR_A_HUNK: usize = 4;
@@ -62,7 +62,7 @@ impl Reader<'_> {
             let edits = Set::from_iter(hunks.iter().map(|&(edit, _)| edit));
             match self.carry_out(edit, hunks, &edits, budget)? {
                 Some([base, side]) => {
-                    let mut stretches = divide(&base, &side, edit, shape);
+                    let mut stretches = divide(&base, &side, edit, &edits, shape);
                     if self.track.is_woven() {
                         let gone = self.withdrawn_entries(&base, &edits, budget)?;
                         stretches.iter_mut().filter(|_| !gone.is_empty()).for_each(|it| it.leave_out(&gone));
@@ -205,7 +205,7 @@ pub(super) fn is_taken_whole(record: &Record, is_cut_off: bool) -> bool {
 }
 
 /// Cuts both versions at the lines that `side` shares with the file as it is. The file's end is one of those.
-fn divide(base: &Runs, side: &Runs, edit: Ref, shape: &Shape) -> Vec<Stretch> {
+fn divide(base: &Runs, side: &Runs, edit: Ref, edits: &Set<Ref>, shape: &Shape) -> Vec<Stretch> {
     let starting = |line| Stretch { at: line..line, base: Vec::new(), lines: Vec::new(), own: Vec::new() };
     let (mut stretches, mut stretch, mut length) = (Vec::new(), starting(0), 0);
     let mut base = base.iter().copied().peekable();
@@ -215,7 +215,12 @@ fn divide(base: &Runs, side: &Runs, edit: Ref, shape: &Shape) -> Vec<Stretch> {
         let nearest = spent.range((gaps.edit, 0)..(gaps.edit, gaps.start + gaps.count)).next_back();
         nearest.is_some_and(|(&(_, start), count)| gaps.start < start + count)
     };
-    for run in side.iter() {
+    // The last gaps of two hunks join in one run if the second only removes, and one line stands between them.
+    let apart = |&run: &Run| {
+        let step = if run.at != NONE && edits.contains(&run.maker) { 1 } else { run.count };
+        (0..run.count).step_by(step.max(1) as usize).map(move |skip| run.slice(skip, step))
+    };
+    for run in side.iter().flat_map(apart) {
         let shared = run.at != NONE;
         if run.maker == edit {
             let gaps = run.gap..run.gap + if shared { 1 } else { run.count };

@@ -12,8 +12,10 @@ Area: Watches and history
 | Two tags of one name both succeeded | Nodes differ on which is first while a link is down | The node saves, then asks for all that is acknowledged, and fails on a rival. That is one more round trip. |
 | A watch could miss a notice | A damaged catalog gave no key for a grant | That is an error, and the mailbox closes |
 
+Our first rule for the log left out whatever the token had stored. That dropped a change whose claim was in the token and whose `Publish` was not, and a bisection named nothing. A change now goes by its landings, all of which its row names.
+
 `not_found` is not changed where the node's answer arrives, though that would be one place for all. Lands in a cut-off region go by it, to tell that a path is free.
 The look for a rival tag is in the node, as a tag can also be posted over HTTP, and a look that fails is repeated with the same operation.
 
 **Test.** `checks/bugs/tests/branches/release-line-is-read-beside-a-node-that-is-cut-off.py`, `copies/clone-in-a-cut-says-to-try-again.py`, `clients/no-interface-calls-a-cut-off-file-missing.py`,
-`watches/log-since-repeats-no-edit-that-was-saved-twice.py` and `watches/one-tag-wins-while-one-link-is-down.py`.
+`watches/log-since-repeats-no-edit-that-was-saved-twice.py`, `watches/logs-between-tokens-have-each-change-once.py` and `watches/one-tag-wins-while-one-link-is-down.py`.

@@ -75,7 +75,7 @@ pub use slice::{Piece, Slice, pieces};
 pub use timeline::Snapshot;
 
 /// A view in another format is rebuilt from the stores.
-pub const FORMAT: (u32, u32) = (33, ogv_reduce::CHECKPOINT_FORMAT);
+pub const FORMAT: (u32, u32) = (34, ogv_reduce::CHECKPOINT_FORMAT);
 
 #[derive(Clone)]
 pub struct Config {

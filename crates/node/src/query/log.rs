@@ -96,8 +96,10 @@ impl Query {
         let items = Vec::from_iter(items.filter(|item| passes(item, &filter)));
         // A late retry of an operation is stored again, and only its first copy counts.
         let ids = Vec::from_iter(items.iter().map(|item| item.id));
+        // A change that is listed where it lands is new until `since` has a landing, and the index knows those.
+        let plain = Vec::from_iter(items.iter().filter(|it| it.listed.stored.is_none()).map(|it| it.id));
         let (located, mut seen) =
-            try_join(self.locate_all(&ids, token), self.counting_in(&ids, filter.since.as_ref())).await?;
+            try_join(self.locate_all(&ids, token), self.counting_in(&plain, filter.since.as_ref())).await?;
         let firsts = items
             .into_iter()
             .zip(located)

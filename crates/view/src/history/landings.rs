@@ -1,6 +1,7 @@
 //! Lists a change where it is published, since that is where it enters the tree.
 //!
-//! Its rows are written again at each `Publish`. A row names the packs that supersede it, so every cut has just one.
+//! Its rows are written again at each `Publish`. A row names the change's landings. Those before its own supersede it, so
+//! every cut has just one.
 
 use std::borrow::Cow;
 
@@ -104,13 +105,13 @@ impl History {
         let packs = Vec::from_iter(listed.landings.iter().map(|at| self.storage.shorten(at.position)));
         for (term, stamp, own) in listed.rows.rows().filter(|_| !packs.is_empty()) {
             self.put(term.clone(), *stamp, *own, &packs);
-            for (earlier, at) in listed.landings.iter().enumerate() {
+            for at in &listed.landings {
                 let at = LogCursor {
                     place: own.place,
                     stored: Some(own.position).filter(|it| *it != at.position),
                     ..*at
                 };
-                self.put(term.clone(), *stamp, at, &packs[..earlier]);
+                self.put(term.clone(), *stamp, at, if packs.len() > 1 { &packs } else { &[] });
             }
         }
         let short =

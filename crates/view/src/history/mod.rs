@@ -78,7 +78,7 @@ impl Timing {
     }
 }
 
-/// The pack's number, how much later than the operation's stamp the time in the key is, and the packs that supersede the row.
+/// The pack's number, how much later than the operation's stamp the time in the key is, and the landings of its change.
 type Row = (u64, i64, Vec<ShortPosition>);
 
 /// Which packs a search looks at.
@@ -185,8 +185,8 @@ impl History {
         })
     }
 
-    fn put(&self, term: Term, stamp: u64, at: LogCursor, superseded: &[ShortPosition]) {
-        let row = (at.position.number, at.time.wrapping_sub(stamp).cast_signed(), superseded);
+    fn put(&self, term: Term, stamp: u64, at: LogCursor, landings: &[ShortPosition]) {
+        let row = (at.position.number, at.time.wrapping_sub(stamp).cast_signed(), landings);
         self.storage.rows.put_raw(self.key(Timing::of(stamp, at.time).mark(term), &at), &row);
     }
 
@@ -305,8 +305,17 @@ impl History {
         Ok(found)
     }
 
-    fn has_any(&self, cut: &Cut, packs: Vec<ShortPosition>) -> Result<bool> {
-        packs.into_iter().try_fold(false, |has, pack| Ok(has || cut.contains(self.storage.position(pack)?)))
+    /// Whether `cut` has one of `landings` that is before `own`, or `since` has any. The earliest may be saved last.
+    fn has_landed_elsewhere(
+        &self,
+        own: Position,
+        landings: Vec<ShortPosition>,
+        cut: &Cut,
+        since: Option<&Cut>,
+    ) -> Result<bool> {
+        let packs = landings.into_iter().map(|it| self.storage.position(it)).collect::<Result<Vec<_>>>()?;
+        Ok(packs.iter().take_while(|pack| **pack != own).any(|pack| cut.contains(*pack))
+            || since.is_some_and(|since| packs.iter().any(|pack| since.contains(*pack))))
     }
 
     fn has(&self, term: &Term, entry: &LogCursor) -> Result<bool> {
@@ -335,38 +344,32 @@ impl History {
         let (mut newest, mut terms) = (BTreeSet::new(), terms.peekable());
         while let Some((term, first, _)) = terms.peek().cloned() {
             let (prefix, mut passed) = (if terms.len() == 1 { &term[..] } else { &term[..1] }, 0);
-            let stopped =
-                self.storage.rows.scan(prefix, &first, |key, (number, delay, superseded): Row| {
-                    while terms.next_if(|(term, ..)| key > &term[..] && !key.starts_with(term)).is_some() {}
-                    let Some((term, first, earliest)) = terms.peek() else {
-                        return Ok(ControlFlow::Break(()));
-                    };
-                    passed = if key < &first[..] { passed + 1 } else { 0 };
-                    if passed == 0 {
-                        let entry = self.entry(&key[term.len()..], number)?;
-                        let rank = |it: &LogCursor| (it.time, it.set_back, it.height);
-                        let is_older = |other: &LogCursor| rank(&entry) < rank(other);
-                        if entry.time < *earliest
-                            || newest.len() == most && newest.first().is_some_and(is_older)
-                        {
-                            terms.next();
-                        } else if before.is_none_or(|before| entry < before)
-                            && stamps.contains(&entry.time.wrapping_sub(delay.cast_unsigned()))
-                            && cut.contains(entry.position)
-                            && entry.stored.is_none_or(|copy| cut.contains(copy))
-                            && since.is_none_or(|since| !since.contains(entry.position))
-                            && !self.has_any(cut, superseded)?
-                        {
-                            newest.insert(entry);
-                            (newest.len() > most).then(|| newest.pop_first());
-                        }
+            let stopped = self.storage.rows.scan(prefix, &first, |key, (number, delay, landings): Row| {
+                while terms.next_if(|(term, ..)| key > &term[..] && !key.starts_with(term)).is_some() {}
+                let Some((term, first, earliest)) = terms.peek() else {
+                    return Ok(ControlFlow::Break(()));
+                };
+                passed = if key < &first[..] { passed + 1 } else { 0 };
+                if passed == 0 {
+                    let entry = self.entry(&key[term.len()..], number)?;
+                    let rank = |it: &LogCursor| (it.time, it.set_back, it.height);
+                    let is_older = |other: &LogCursor| rank(&entry) < rank(other);
+                    if entry.time < *earliest || newest.len() == most && newest.first().is_some_and(is_older)
+                    {
+                        terms.next();
+                    } else if before.is_none_or(|before| entry < before)
+                        && stamps.contains(&entry.time.wrapping_sub(delay.cast_unsigned()))
+                        && cut.contains(entry.position)
+                        && entry.stored.is_none_or(|copy| cut.contains(copy))
+                        && since.is_none_or(|since| !since.contains(entry.position))
+                        && !self.has_landed_elsewhere(entry.position, landings, cut, since)?
+                    {
+                        newest.insert(entry);
+                        (newest.len() > most).then(|| newest.pop_first());
                     }
-                    Ok(if passed > ROWS_PER_SEEK {
-                        ControlFlow::Break(())
-                    } else {
-                        ControlFlow::Continue(())
-                    })
-                })?;
+                }
+                Ok(if passed > ROWS_PER_SEEK { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+            })?;
             while terms.next_if(|(term, ..)| stopped.is_none() && term.starts_with(prefix)).is_some() {}
         }
         Ok(newest.into_iter().rev().collect())

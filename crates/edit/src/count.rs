@@ -2,11 +2,14 @@
 //!
 //! A move is stored as a removal and an insertion, so a merge that takes one half without the other loses a line, or has
 //! it twice. Counting each text shows that, with no guess at which lines are the same. Only a text with a letter or a
-//! digit is counted.
+//! digit is counted, and not a repeated one that comes and goes only within [rewritten blocks](crate::blocks).
+
+use std::cell::LazyCell;
 
 use ogv_core::{Error, RepoPath, error, split_lines};
 use rustc_hash::FxHashMap;
 
+use crate::blocks::Blocks;
 use crate::line::{is_worded, unmarked};
 
 /// How much of a line a refusal quotes.
@@ -15,6 +18,10 @@ const QUOTED: usize = 80;
 /// What is counted of a line. Its ending and a byte-order mark depend on its place.
 pub(crate) fn counted(line: &[u8]) -> &[u8] {
     unmarked(line).unwrap_or(line).trim_ascii_end()
+}
+
+pub(crate) fn counted_lines(text: &[u8]) -> Vec<&[u8]> {
+    split_lines(text).map(counted).collect()
 }
 
 /// How often one text is in a whole file.
@@ -29,6 +36,8 @@ pub(crate) struct Count {
     /// In the file that they are merged into.
     pub now: usize,
     pub merged: usize,
+    /// Each side adds and removes it only as part of a block.
+    pub is_in_blocks: bool,
 }
 
 impl Count {
@@ -37,13 +46,19 @@ impl Count {
         *(if more < 0 { &mut self.removed } else { &mut self.added }) += more.unsigned_abs();
     }
 
+    /// Whether it says nothing of moves, however much more of it was `read`.
+    pub fn is_common(&self) -> bool {
+        self.is_in_blocks && self.read.max(self.now) > 1
+    }
+
     /// The lines that were there then and are there now stay, but for those that the changes remove. And no more are
     /// there than now or then, but for those that they add. A text that is new since then may come and go freely.
     pub fn fault(&self, text: &[u8]) -> Option<Miscount> {
-        let Self { read, added, removed, now, merged } = *self;
+        let Self { read, added, removed, now, merged, .. } = *self;
         let is_lost = merged + removed < now.min(read);
         let is_doubled = merged > now.max(read.saturating_sub(removed)) + added;
-        (read > 0 && (is_lost || is_doubled)).then(|| Miscount { text: text.to_vec(), is_lost })
+        (read > 0 && !self.is_common() && (is_lost || is_doubled))
+            .then(|| Miscount { text: text.to_vec(), is_lost })
     }
 }
 
@@ -76,9 +91,15 @@ pub fn miscounts([read, wanted, now, merged]: [&[u8]; 4]) -> Vec<Miscount> {
         let lines = split_lines(text).map(counted).filter(|it| is_worded(it));
         lines.for_each(|line| counts.entry(line).or_default()[version] += 1);
     }
+    let blocks = LazyCell::new(|| {
+        let mut blocks = Blocks::default();
+        [wanted, now].into_iter().for_each(|side| blocks.add(&[[read, side].map(counted_lines)]));
+        blocks
+    });
     let fault = |(text, [read, wanted, now, merged]): (&[u8], [usize; 4])| {
         let (added, removed) = (wanted.saturating_sub(read), read.saturating_sub(wanted));
-        Count { read, added, removed, now, merged }.fault(text)
+        let count = Count { read, added, removed, now, merged, is_in_blocks: false };
+        count.fault(text).and_then(|_| Count { is_in_blocks: blocks.have(text), ..count }.fault(text))
     };
     let mut faults = Vec::from_iter(counts.into_iter().filter_map(fault));
     faults.sort();
@@ -118,6 +139,15 @@ mod tests {
     #[test]
     fn equal_lines_that_two_have_written_are_two() {
         assert_eq!(faults(["ab", "aab", "aba", "aaba"]), "");
+    }
+
+    #[test]
+    fn a_repeated_line_of_rewritten_blocks_has_not_moved() {
+        // Each side rewrites `abEc`, and the merge has both blocks.
+        assert_eq!(faults(["abEc.E", "Eopq.E", "xyzE.E", "xyzEEopq.E"]), "");
+        assert_eq!(faults(["abEc.", "Eopq.", "xyzE.", "xyzEEopq."]), "+E");
+        // It leaves a place where nothing else changes.
+        assert_eq!(faults(["aEb.E", "aEbo.E", "abxEyz.E", "aEboxEyz.E"]), "+E");
     }
 
     #[test]

@@ -11,6 +11,7 @@ mod allowance;
 mod anchors;
 mod beside;
 mod blend;
+mod blocks;
 pub mod branch;
 mod case;
 mod changed_texts;

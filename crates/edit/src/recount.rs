@@ -6,14 +6,15 @@
 use ogv_core::{Contender, Cut, EditId, FileId, FileView, Position, RepoPath, Result, split_lines};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::Draft;
+use crate::blocks::Blocks;
 use crate::contest::sides;
-use crate::count::{Count, Miscount, counted};
+use crate::count::{Count, Miscount, counted, counted_lines};
 use crate::line::{Line, LineId, each_line, is_worded, line_ids};
 use crate::line_set::LineSet;
 use crate::rewrite::Rewrite;
 use crate::sieve::Sieve;
 use crate::version::{families, versions_of};
+use crate::{Draft, Sign};
 
 /// The texts that add up only if the file had them often enough, or seldom enough, when some edits were made.
 #[derive(Clone, Debug)]
@@ -95,9 +96,17 @@ impl Draft {
         counts.sort_by(|a, b| a.0.cmp(&b.0));
         // That more of a text was read can excuse a gain, and never a loss.
         counts.retain(|(text, it)| it.merged < it.now || it.read == 0 || it.fault(text).is_some());
+        if !counts.is_empty() {
+            let blocks = blocks_of(rewrite, parties)?;
+            for (text, count) in &mut counts {
+                let mut signs = self.moved.values().filter_map(|it| it.get(text));
+                count.is_in_blocks = blocks.have(text) && signs.all(|sign| *sign == Sign::Mixed);
+            }
+            counts.retain(|(_, count)| !count.is_common());
+        }
         let fault = |(text, count): &(Vec<u8>, Count)| match count.merged < count.now {
             is_lost if self.is_routine => Some(Miscount { text: text.clone(), is_lost }),
-            is_lost => count.fault(text).filter(|_| is_lost),
+            is_lost => count.fault(text).filter(|_| is_lost && !count.is_in_blocks),
         };
         let path = view.last_entry.path.clone();
         if let Some(fault) = counts.iter().find_map(fault) {
@@ -146,6 +155,21 @@ impl Draft {
         });
         Ok(counts)
     }
+}
+
+/// Of the contenders' changes, and of all that has happened in the stretches which the taken ones replace.
+fn blocks_of<'r, 'a>(rewrite: &'r Rewrite<'a>, parties: &Parties<'_, 'a>) -> Result<Blocks<'r>> {
+    let (mut blocks, mut since, mut places) = (Blocks::default(), Vec::new(), FxHashSet::default());
+    for edit in parties.taken.iter().chain(parties.rivals) {
+        let stretches = sides(edit).iter().map(|it| [&it.base, &it.lines].map(|it| counted_lines(&it.text)));
+        blocks.add(&Vec::from_iter(stretches));
+    }
+    for side in parties.taken.iter().flat_map(|it| sides(it)).filter(|it| places.insert(&it.at)) {
+        let now = rewrite.now(&side.at)?.iter().map(|line| counted(&line.text));
+        since.push([counted_lines(&side.base.text), now.collect()]);
+    }
+    blocks.add(&since);
+    Ok(blocks)
 }
 
 /// The lines that some rivals have removed. A decision removes only other contenders' lines.

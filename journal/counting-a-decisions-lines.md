@@ -25,8 +25,34 @@ A branch has all four versions. Main has only the file as it is and the conteste
 
 A bot does not read. It leaves such a conflict open, and decides the file's others.
 
+## How often it refuses
+
+Conflicts were made from three successive versions of this project's Rust files. The second version is the rival, and the third's change is made on the first and held. Each of 399 was decided by a keep and by `--all`.
+
+| Of 798 decisions | 0.5.0 refused | 0.5.0 miscounted | Now refused | Now miscounted |
+|---|---|---|---|---|
+| On main | 0 | 0 | 0 | 0 |
+| On a branch | 8 | 2 | 10 | 0 |
+
+Random edits of a file of ten lines, by two or three authors, show the worst case. No result was outside the bound.
+
+| Decisions that the count refused | On main | On a branch |
+|---|---|---|
+| With no moves | 0 of 252 | 0 of 252 |
+| Half of the steps are moves | 25 of 365 | 61 of 365 |
+| The same, with repeated lines | 48 of 338 | 106 of 338 |
+
+The benchmark ran on one node at 400 operations a second, for 25 s, with seeds 1 to 3. The two builds ran at the same time on four busy cores. For seeds 1 and 2 four runs did, and the fleet fell behind. The new build was not a release build.
+
+| `not_taken`, of all decisions | 0.5.0 | Now | Of those, by the count |
+|---|---|---|---|
+| Peak | 2 of 95, 5 of 88, 2 of 67 | 2 of 94, 4 of 91, 2 of 60 | 0, 0, 0 |
+| Fleet | 78 of 749, 54 of 629, 5 of 436 | 89 of 757, 78 of 692, 8 of 431 | 4, 2, 4 |
+
 ## Wrong guesses
 
+- **That every text can be counted.** The fleet's `not_taken` went from 5 to 16 and 23 of about 420, and the count made at least 13 of those 23. Its agents rewrite blocks of 20 to 60 lines, and each was an `} else {` or an `Ok(())` that both blocks happened to have.
+  So `blocks.rs` leaves out a repeated text that is added and removed only among three or more rewritten lines. A moved block is still caught by its other lines, and a lone line if either of its places is otherwise quiet.
 - **That the earlier version need be read only if R - N is not K - B.** That holds in nearly every keep, as the rival's lines go. Hence the second row.
 - **That an edit says which version its author read.** It names the deepest edit that it saw, and depth rises only once a second. On a busy file the version was too old, and a plain keep beside a repeated line was refused.
   So the cut also takes in the pack before the first rival's. With many nodes that can still be up to a second old, which may refuse a keep that adds up.
@@ -41,4 +67,5 @@ So `newcomers.rs` is a step after the merge, for both. A line is new if its neig
 ## What it does not catch
 
 - A line that is cut in one edit and pasted in the next is the paster's new line on main, and goes with that side. The result lists it as removed.
+- A repeated line that is moved alone, from the midst of one rewritten block into another, passes for a part of each.
 - Between files there are only the guesses.

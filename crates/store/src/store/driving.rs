@@ -77,7 +77,9 @@ impl Store {
                     }
                     Ok(log)
                 };
+                self.state.lock().writing.insert(stream, Instant::now());
                 let outcome = outcome.await;
+                self.state.lock().writing.remove(&stream);
                 count(&self.counters.syncs, 1);
                 if live {
                     self.unpack_queued(stream).await;

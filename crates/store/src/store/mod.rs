@@ -33,6 +33,8 @@ use crate::{Config, Peers, Tuning};
 const PATIENCE: Duration = Duration::from_secs(2);
 /// Longer than a restart takes.
 const MAJORITY_ALARM: Duration = Duration::from_secs(15);
+/// A disk that takes longer over one write has stalled.
+const STALL_ALARM: Duration = Duration::from_secs(15);
 /// How long an alarm tells of a repair, so that someone sees it.
 const REPAIR_ALARM: Duration = Duration::from_secs(600);
 const OPEN_LOGS: usize = 64;
@@ -85,6 +87,8 @@ struct State {
     alarms: BTreeMap<Trouble, String>,
     /// The damaged packs that every other holder has said it lacks, at the last try.
     beyond_repair: BTreeSet<Position>,
+    /// When each write to a log began that has not ended.
+    writing: BTreeMap<StreamId, Instant>,
     /// When a damaged pack was last repaired.
     repaired_at: Option<Instant>,
 }
@@ -133,6 +137,11 @@ fn count(counter: &AtomicU64, amount: usize) {
 }
 
 impl State {
+    /// How long the oldest write that has not ended has taken.
+    fn write_wait(&self) -> Duration {
+        self.writing.values().min().map_or(Duration::ZERO, Instant::elapsed)
+    }
+
     fn replica_of(&self, stream: StreamId) -> Option<(u16, &Replica)> {
         let group = self.layout.group_of(stream)? as u16;
         Some((group, self.replicas.get(&group)?))
@@ -195,6 +204,7 @@ impl Store {
             last_ticket: 0,
             alarms: BTreeMap::new(),
             beyond_repair: BTreeSet::new(),
+            writing: BTreeMap::new(),
             repaired_at: None,
         };
         let store = Arc::new_cyclic(|this| Store {
@@ -394,6 +404,12 @@ impl Store {
         if self.is_replaced() {
             alarms.push("another process has taken this node's place; stop this one".into());
         }
+        if state.write_wait() > STALL_ALARM {
+            alarms.push(
+                "this node's disk has stalled, so it saves nothing; mend the disk, or replace the node"
+                    .into(),
+            );
+        }
         for replica in state.replicas.values() {
             if replica.has_lacked_majority(MAJORITY_ALARM, self.started.elapsed()) {
                 alarms.push("this node's replica group saves nothing, as most seats are out of its reach; start them, or heal the partition".into());
@@ -429,6 +445,7 @@ impl Store {
             ("store_packs_unsaved", sum(|replica| replica.unsaved_packs() as u64)),
             ("store_packs_behind", sum(Replica::packs_behind)),
             ("store_packs_sealed_total", total(&self.counters.packs_sealed)),
+            ("store_write_wait_seconds", state.write_wait().as_secs_f64()),
             ("store_syncs_total", total(&self.counters.syncs)),
             ("store_fetched_bytes_total", total(&self.counters.bytes_fetched)),
             ("store_disk_reads_total", total(&self.counters.disk_reads)),

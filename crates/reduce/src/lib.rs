@@ -22,7 +22,7 @@ pub use paths::{PathClaim, PathClaim as Claim, Paths, best};
 pub use repository::Repository;
 pub use track::marks::State as ClaimState;
 pub use track::{CHECKPOINT_FORMAT, Checkpoint, ConflictChange, ConflictOutline, Recent, Track, change_id};
-pub use verdict::{Rivals, Verdict, claims_clash, path_obstacles};
+pub use verdict::{IsEnough, Rivals, Verdict, claims_clash, path_obstacles};
 
 use ogv_core::{EditId, Format, Patch, Receipt, Source, TrackKind};
 

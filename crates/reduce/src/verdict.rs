@@ -10,6 +10,9 @@ use crate::{Obstacle, PathClaim, Paths};
 /// Claims with their ages, oldest first.
 pub type Rivals = BTreeSet<(Age, OpId)>;
 
+/// Is given each rival as that is found, and says whether to stop.
+pub type IsEnough<'a> = &'a mut dyn FnMut((Age, OpId)) -> bool;
+
 /// What stands between a pending claim and its `Publish`, at one cut.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Verdict {

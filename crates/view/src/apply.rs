@@ -481,7 +481,7 @@ impl<'a> Batch<'a> {
         }
         stirred
             .into_iter()
-            .filter(|&ix| view.serves(table.get(ix).id))
+            .filter(|&ix| !table.get(ix).is_gone_by(before) && view.serves(table.get(ix).id))
             .for_each(|ix| index.queue.push(ix, Stir { has_content: false, is_renamed: true }, before));
         view.timeline.publish(advance);
     }

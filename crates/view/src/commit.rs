@@ -46,7 +46,7 @@ impl View {
     /// Opens the view in `directory` at its last commit, or starts an empty one.
     pub fn open(disk: Arc<dyn Disk>, directory: &str, config: Config) -> Result<View> {
         let Config { cluster, genesis, shards, receipts, cache_bytes, checkpoint_patches } = config;
-        let (storage, saved) = Storage::open::<Manifest>(disk, directory)?;
+        let (storage, saved) = Storage::open::<Manifest>(disk, directory, cache_bytes)?;
         let (saved, rows, storage) = (saved.unwrap_or_default(), storage.rows.clone(), Arc::new(storage));
         let shards = Arc::new(Shards::new(saved.shards.unwrap_or(shards), saved.moves));
         let timeline = Arc::new(Timeline::new(storage.clone(), cluster, saved.head));
@@ -60,8 +60,10 @@ impl View {
             saved.frontier,
         );
         let paths = Paths::load(rows.clone(), saved.path_serials, timeline.tick())?;
-        let (operations, namespace) =
-            (Arc::new(operations), Arc::new(Namespace::new(files.clone(), chains.clone(), paths)));
+        let (operations, namespace) = (
+            Arc::new(operations),
+            Arc::new(Namespace::new(files.clone(), chains.clone(), paths, cache_bytes)),
+        );
         let contents = Arc::new(Contents::new(
             files.clone(),
             timeline.clone(),

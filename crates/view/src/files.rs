@@ -51,12 +51,19 @@ pub enum Place {
     Nowhere,
     /// It claims the path whose row has this serial number.
     At(u32, Mode),
+    /// It is deleted, and no claim is pending on its name. What becomes of other files cannot matter to it.
+    Gone,
 }
 
 impl File {
     /// The tick of its newest link.
     pub fn tick(&self) -> Tick {
         self.names.tick.max(self.content.tick)
+    }
+
+    /// Whether it is known to be [gone](Place::Gone) at every cut that has this tick.
+    pub fn is_gone_by(&self, tick: Tick) -> bool {
+        self.place == Place::Gone && self.renamed <= tick
     }
 
     pub fn chain(&self, kind: TrackKind) -> &Chain {

@@ -87,7 +87,9 @@ impl View {
         if !hunt.needs.is_selective() || !narrow.is_empty() && !narrow.contains(&false) {
             return Ok(None);
         }
-        let has_place = |file: &File| file.place != Place::Nowhere || file.renamed > hunt.snapshot.lower;
+        let has_place = |file: &File| {
+            !matches!(file.place, Place::Nowhere | Place::Gone) || file.renamed > hunt.snapshot.lower
+        };
         let ticks =
             self.files.pick(hunt.shards, |ix, file| has_place(file).then_some((ix, file.content.tick)));
         let (mut left, mut stale) = (Vec::new(), Vec::new());

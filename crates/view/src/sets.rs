@@ -428,10 +428,34 @@ impl Sets {
         self.claims.lock().pending.get(&claim).cloned()
     }
 
-    pub fn attempts_pending(&self, age: Age) -> usize {
+    pub fn age_pending(&self, claim: OpId) -> Option<Age> {
+        self.claims.lock().pending.get(&claim).map(|it| it.age)
+    }
+
+    /// Whether it is a pending attempt whose end may still change a file.
+    pub fn is_awaitable(&self, claim: OpId) -> bool {
+        self.claims
+            .lock()
+            .pending
+            .get(&claim)
+            .is_some_and(|it| it.attempt.is_some() && it.moot_since.is_none())
+    }
+
+    /// The claims that had not ended by `tick`, oldest first. `None` if that is too long ago to tell.
+    pub fn claims_since(&self, tick: Tick) -> Option<Vec<OpId>> {
+        let claims = Some(self.claims.lock()).filter(|claims| claims.forgotten <= tick)?;
+        let ended = claims.ended.iter().rev().take_while(|(at, ..)| *at > tick);
+        let ended = ended.map(|&(_, claim, known)| (known.map(|(age, _)| age), claim));
+        let mut all = Vec::from_iter(claims.pending.values().map(|it| (Some(it.age), it.id)).chain(ended));
+        drop(claims);
+        all.sort_unstable();
+        Some(all.into_iter().map(|(_, claim)| claim).collect())
+    }
+
+    pub fn attempts_pending(&self, age: Age) -> Vec<OpId> {
         let (claims, id) = (self.claims.lock(), change_id(age));
         let same = claims.by_conflict.range((id, OpId::default())..).take_while(|(other, _)| *other == id);
-        same.filter(|(_, claim)| claims.pending[claim].attempt.is_some()).count()
+        same.map(|it| it.1).filter(|claim| claims.pending[claim].attempt.is_some()).collect()
     }
 
     /// Whether a claim that has a row here has ended by `tick`.

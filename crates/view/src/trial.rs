@@ -1,5 +1,6 @@
 //! What stands between a pending claim and its `Publish`, as far as some shards' files go.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::api::{ConflictFilter, Hindrance, SetFacts, Verdict};
@@ -13,6 +14,8 @@ use crate::{Snapshot, View};
 
 /// A trial with more files than this takes long.
 const FEW_FILES: usize = 32;
+/// A claim waits for any older rival. So with this many, a trial seeks no more on that file.
+pub const ENOUGH_RIVALS: usize = 4;
 
 struct Trial<'a> {
     view: &'a View,
@@ -20,7 +23,10 @@ struct Trial<'a> {
     set: Set,
     shards: ShardSet,
     snapshot: &'a Snapshot,
+    /// `None` if the claim has ended since the snapshot.
+    age: Option<Age>,
     rivals: BTreeSet<(Age, OpId)>,
+    may_have_more: bool,
     obstacles: BTreeSet<(FileId, Hindrance)>,
 }
 
@@ -70,8 +76,9 @@ impl View {
         {
             return Ok(None);
         }
-        let (rivals, obstacles) = Default::default();
-        let mut trial = Trial { view: self, claim, set, shards, snapshot, rivals, obstacles };
+        let ((rivals, may_have_more, obstacles), age) = (Default::default(), self.sets.age_pending(claim));
+        let mut trial =
+            Trial { view: self, claim, set, shards, snapshot, age, rivals, may_have_more, obstacles };
         let since = since.map(|cut| self.at(&Token { cluster: snapshot.token.cluster, packs: cut.clone() }));
         let news =
             since.map(|since| self.changed(&since?, &RepoPath::default(), None, usize::MAX - 1, snapshot));
@@ -90,7 +97,8 @@ impl View {
         for rival in trial.rivals {
             rivals.extend(self.sets.is_attempt(rival.1)?.then_some(rival));
         }
-        Ok(Some(Verdict { steps, rivals, obstacles: trial.obstacles.into_iter().collect() }))
+        let (may_have_more, obstacles) = (trial.may_have_more, trial.obstacles.into_iter().collect());
+        Ok(Some(Verdict { steps, rivals, may_have_more, obstacles }))
     }
 
     /// What is known of a staged part, a part or a claim of this view's shards.
@@ -113,8 +121,8 @@ impl View {
         self.is_moot(attempt) || self.has_ended(attempt)
     }
 
-    /// How many attempts at the change of this age are pending now.
-    pub fn attempts_pending(&self, age: Age) -> usize {
+    /// The attempts at the change of this age that are pending now.
+    pub fn attempts_pending(&self, age: Age) -> Vec<OpId> {
         self.sets.attempts_pending(age)
     }
 
@@ -163,6 +171,11 @@ impl Trial<'_> {
         self.obstacles.insert((file, hindrance));
     }
 
+    /// Whether the claim would have to wait for this rival.
+    fn yields_to(&self, (age, rival): (Age, OpId)) -> bool {
+        self.age.is_some_and(|own| age < own) && self.view.sets.is_awaitable(rival)
+    }
+
     /// The claim's files on whose name tracks it has edits, in any shard.
     fn named(&self) -> BTreeSet<FileIx> {
         let members = self.set.members.iter().filter(|member| member.track == TrackKind::Name);
@@ -181,16 +194,24 @@ impl Trial<'_> {
         );
         let (contents, mut changed) = (&self.view.contents, BTreeSet::new());
         for ix in files {
-            let by_tracks =
-                |seen: &Seen| Ok((seen.state().rivals(self.claim)?, seen.state().trial(self.claim)?));
+            let older = Cell::new(0);
+            let is_enough = |rival| {
+                older.set(older.get() + usize::from(self.yields_to(rival)));
+                older.get() >= ENOUGH_RIVALS
+            };
+            let by_tracks = |seen: &Seen| {
+                let state = seen.state();
+                Ok((state.oldest_rivals(self.claim, &mut { is_enough })?, state.trial(self.claim)?))
+            };
             let tried = contents.ask(
                 ix,
                 (Some(self.snapshot), effort),
-                |image| image.trial(self.claim),
+                |image| image.trial(self.claim, &mut { is_enough }),
                 by_tracks,
             )?;
             let Some((rivals, trial)) = tried else { return Ok(None) };
             self.rivals.extend(rivals);
+            self.may_have_more |= older.get() >= ENOUGH_RIVALS;
             changed.extend(trial.changes.then_some(ix));
             for obstacle in trial.obstacles {
                 self.hinder(self.view.files.get(ix).id, hindrance(obstacle));
@@ -241,7 +262,8 @@ impl Trial<'_> {
             let beneath = Vec::from_iter(namespace.paths.sites().files_beneath(note));
             around.extend(beneath.into_iter().filter(|&ix| self.is_asked(ix)));
         }
-        around.extend(namespace.paths.clashing_with(around.iter().copied()));
+        let clashing = namespace.paths.clashing_with(around.iter().copied());
+        around.extend(clashing.into_iter().filter(|&ix| !files.get(ix).is_gone_by(self.snapshot.lower)));
         around.extend(paths.iter().flat_map(|(path, _)| namespace.paths.sites().notes_above(&path.0)));
         let (now, mut then, mut others) =
             (namespace.tree(self.snapshot), namespace.tree(self.snapshot), BTreeMap::<_, Vec<_>>::new());
@@ -289,19 +311,44 @@ impl Trial<'_> {
         for file in view.changed_within(read, self.shards, self.snapshot)? {
             self.hinder(file, Hindrance::Changed);
         }
-        let is_read = |path: &RepoPath| paths.iter().any(|scope| path.is_within(scope));
-        let pending = view.files_pending(
-            &ConflictFilter { pending_before: u64::MAX, ..ConflictFilter::default() },
-            self.snapshot,
-        )?;
-        for ix in BTreeSet::from_iter(pending.into_iter().filter(|&ix| self.is_asked(ix))) {
-            let (seen, others) = (view.contents.visit(ix, self.snapshot)?, self.others_on(ix)?);
-            let is_here = seen.state().names.last_path().is_some_and(|path| is_read(&path));
-            let writers = seen.state().content.pending_claims().filter(|it| is_here && it.1 != self.claim);
-            let namers = others.into_iter().filter(|(_, paths)| is_here || paths.iter().any(is_read));
-            self.rivals.extend(Vec::from_iter(writers.chain(namers.map(|(other, _)| other))));
+        let (mut visited, mut older) = (BTreeSet::new(), BTreeSet::new());
+        let Some(claims) = view.sets.claims_since(self.snapshot.lower) else {
+            let any = ConflictFilter { pending_before: u64::MAX, ..ConflictFilter::default() };
+            for ix in BTreeSet::from_iter(view.files_pending(&any, self.snapshot)?) {
+                self.rivals.extend(self.writers_within(paths, ix)?);
+            }
+            return Ok(());
+        };
+        for claim in claims {
+            if older.len() >= ENOUGH_RIVALS {
+                self.may_have_more = true;
+                break;
+            }
+            let members = view.sets.get(claim)?.unwrap_or_default().members;
+            for member in members.into_iter().filter(|it| visited.insert(it.ix)) {
+                self.rivals.extend(self.writers_within(paths, member.ix)?);
+            }
+            let rival = view.sets.age_pending(claim).map(|age| (age, claim));
+            older.extend(rival.filter(|it| self.rivals.contains(it) && self.yields_to(*it)));
         }
         Ok(())
+    }
+
+    /// The other claims that are pending on a file which is within `paths`, or which they would put there.
+    fn writers_within(&self, paths: &[RepoPath], ix: FileIx) -> Result<Vec<(Age, OpId)>> {
+        if !self.is_asked(ix) {
+            return Ok(Vec::new());
+        }
+        let is_read = |path: &RepoPath| paths.iter().any(|scope| path.is_within(scope));
+        let last_path = &self.view.namespace.named(ix, self.snapshot)?.last_path;
+        if last_path.0.is_empty() || !is_read(last_path) {
+            let is_fixed = !self.view.files.get(ix).has_renames;
+            let namers = if is_fixed { BTreeMap::new() } else { self.others_on(ix)? };
+            return Ok(namers.into_iter().filter(|it| it.1.iter().any(is_read)).map(|it| it.0).collect());
+        }
+        let seen = self.view.contents.visit(ix, self.snapshot)?;
+        let pending = seen.state().content.pending_claims().chain(seen.state().names.pending_claims());
+        Ok(pending.filter(|it| it.1 != self.claim).collect())
     }
 }
 

@@ -68,8 +68,8 @@ pub enum PeerCall {
     Load(u64),
     /// Whether this pack, of a stream that the node holds, came by an import.
     IsImported(Position),
-    /// Someone waits for this claim to end.
-    Awaited(OpId),
+    /// Someone waits for these claims to end.
+    Awaited(Vec<OpId>),
     /// All that the node's store holds or its view has applied.
     Reached,
     Publish(crate::ingest::Plea),

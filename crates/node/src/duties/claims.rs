@@ -32,8 +32,8 @@ struct Watch {
 }
 
 impl Duties {
-    pub fn note_awaited(&self, claim: OpId) {
-        self.awaited.lock().insert(claim);
+    pub fn note_awaited(&self, claims: Vec<OpId>) {
+        self.awaited.lock().extend(claims);
     }
 
     pub(super) async fn keep_ending_claims(self: Arc<Self>) {

@@ -157,7 +157,7 @@ impl Query {
             live.watch(live.view.shards_for_trial(claim, &live.snapshot(token, true).await?))?;
         // Only the view of the claim's own shard can say that there is no such claim.
         let is_unsure = shards.iter().count() == Shard::COUNT;
-        let (mut rivals, mut obstacles) = (BTreeSet::new(), BTreeSet::new());
+        let (mut rivals, mut may_have_more, mut obstacles) = (BTreeSet::new(), false, BTreeSet::new());
         if !has_ended {
             let ask = |shards| Ask::Trial { claim, shards, since: since.cloned() };
             let delay = delay_for(shards.iter().count()) + TRYING_A_TRACK * tracks as u32;
@@ -170,6 +170,7 @@ impl Query {
             for part in parts {
                 has_ended |= !part.steps.is_empty();
                 rivals.extend(part.rivals);
+                may_have_more |= part.may_have_more;
                 obstacles.extend(part.obstacles);
             }
         }
@@ -184,6 +185,7 @@ impl Query {
         Ok(Verdict {
             steps: Vec::new(),
             rivals: rivals.into_iter().collect(),
+            may_have_more,
             obstacles: obstacles.into_iter().collect(),
         })
     }

@@ -102,8 +102,8 @@ impl Service {
             PeerCall::HasStood(pack) => reply(Ok(self.duties.has_stood(pack))),
             PeerCall::Mended(packs) => reply(self.duties.mended(&packs).await),
             PeerCall::HasLongSaved(pack, time) => reply(Ok(self.duties.has_long_saved(pack, time))),
-            PeerCall::Awaited(claim) => {
-                self.duties.note_awaited(claim);
+            PeerCall::Awaited(claims) => {
+                self.duties.note_awaited(claims);
                 reply(Ok(()))
             }
             PeerCall::Reached => reply(self.feeds.reached()),

@@ -1,7 +1,8 @@
 //! What the driver of a pending claim asks of one file: who its rivals are, and what publishing it would do.
 
-use alloc::collections::BTreeSet;
+use alloc::collections::{BTreeSet, BinaryHeap};
 use alloc::vec::Vec;
+use core::cmp::Reverse;
 
 use ogv_core::{Age, Edit, OpId, Patch, RepoPath, Result, Span, Step};
 
@@ -10,7 +11,7 @@ use super::reader::Reader;
 use crate::track::Lookup;
 use crate::track::record::{Ref, overlap, right_of};
 use crate::track::work::{Notes, Work};
-use crate::{PathClaim, Rivals, Set, Track};
+use crate::{IsEnough, PathClaim, Rivals, Set, Track};
 
 /// Why a claim cannot be published as it is. The greater is the graver.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,16 +60,32 @@ impl FileState<'_> {
     /// The other pending claims that are rivals of `claim` within this file, oldest first. Claims on other files are
     /// rivals too if their [paths](Track::paths_claimed_by) clash.
     pub fn rivals(&self, claim: OpId) -> Result<Rivals> {
+        self.oldest_rivals(claim, &mut |_| false)
+    }
+
+    /// The same, as far as the first at which `is_enough`. Younger claims are not looked at.
+    pub fn oldest_rivals(&self, claim: OpId, is_enough: IsEnough) -> Result<Rivals> {
+        let pending = self.names.pending_claims().chain(self.content.pending_claims());
+        let mut others = BinaryHeap::from_iter(pending.filter(|it| it.1 != claim).map(Reverse));
+        let (mut rivals, mut last) = (Rivals::new(), None);
+        if others.is_empty() {
+            return Ok(rivals);
+        }
         let (mut content, mut names) =
             (Reader::new(self.content, self.content_archive), Reader::new(self.names, self.names_archive));
-        let mut rivals = content.rivals_by_slots(claim)?;
-        rivals.extend(names.rivals_by_slots(claim)?);
+        let (on_content, on_names) = (content.reach(claim)?, names.reach(claim)?);
         let (deletes, writes) = (names.deletes(claim)?, content.has_hunks(claim)?);
-        for (age, other) in
-            self.names.pending_claims().chain(self.content.pending_claims()).filter(|it| it.1 != claim)
-        {
-            if deletes && content.has_hunks(other)? || writes && names.deletes(other)? {
-                rivals.insert((age, other));
+        while let Some(Reverse(rival @ (_, other))) = others.pop() {
+            if last.replace(rival) != Some(rival)
+                && (content.contends(&on_content, other)?
+                    || names.contends(&on_names, other)?
+                    || deletes && content.has_hunks(other)?
+                    || writes && names.deletes(other)?)
+            {
+                rivals.insert(rival);
+                if is_enough(rival) {
+                    break;
+                }
             }
         }
         Ok(rivals)
@@ -181,22 +198,15 @@ impl Reader<'_> {
         Ok(reach)
     }
 
-    fn rivals_by_slots(&mut self, claim: OpId) -> Result<Rivals> {
-        let (own, mut rivals) = (self.reach(claim)?, BTreeSet::new());
-        for (age, other) in
-            self.track.pending_claims().filter(|(_, other)| !own.is_empty() && *other != claim)
-        {
-            let theirs = self.reach(other)?;
-            if theirs.is_empty() {
-                continue;
-            }
-            if self.overlap(own.coming.union(&theirs.coming).copied())?
-                || self.needs_a_rival([&own, &theirs])?
-            {
-                rivals.insert((age, other));
-            }
+    /// Whether another claim is a rival by its slots.
+    fn contends(&mut self, own: &Reach, other: OpId) -> Result<bool> {
+        if own.is_empty() {
+            return Ok(false);
         }
-        Ok(rivals)
+        let theirs = self.reach(other)?;
+        Ok(!theirs.is_empty()
+            && (self.overlap(own.coming.union(&theirs.coming).copied())?
+                || self.needs_a_rival([own, &theirs])?))
     }
 
     fn shares_a_slot(&mut self, claim: OpId, edit: &Edit) -> Result<bool> {

@@ -161,13 +161,13 @@ impl ImageState<'_> {
         )
     }
 
-    /// What [`FileState::rivals`] and [`FileState::trial`] give.
-    pub fn trial(&self, claim: OpId) -> Result<Option<(Rivals, Trial)>> {
+    /// What [`FileState::oldest_rivals`] and [`FileState::trial`] give.
+    pub fn trial(&self, claim: OpId, is_enough: crate::IsEnough) -> Result<Option<(Rivals, Trial)>> {
         let Some(writes) = self.image.simply_takes(claim) else { return Ok(None) };
         if let Names::Track(track, archive) = self.names {
-            let mut names = Reader::new(track, archive);
+            let (mut names, is_written) = (Reader::new(track, archive), self.image.has_claims());
             for (_, pending) in track.pending_claims() {
-                if names.deletes(pending)? && (self.image.has_claims() || pending == claim) {
+                if (is_written || pending == claim) && names.deletes(pending)? {
                     return Ok(None);
                 }
             }
@@ -179,9 +179,11 @@ impl ImageState<'_> {
             },
             |state, _| {
                 let trial = state.trial(claim)?;
-                let trial =
-                    trial.path_claim.is_some().then(|| Trial { changes: trial.changes || writes, ..trial });
-                Ok(Some(state.rivals(claim)?).zip(trial))
+                if trial.path_claim.is_none() {
+                    return Ok(None);
+                }
+                let trial = Trial { changes: trial.changes || writes, ..trial };
+                Ok(Some((state.oldest_rivals(claim, is_enough)?, trial)))
             },
         )
     }

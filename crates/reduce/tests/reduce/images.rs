@@ -163,7 +163,7 @@ fn an_image_and_its_readers_agree_with_the_track_and_the_definition() {
                 assert_eq!(leaves, Replay::new(file, &kept.patches).leaves(None), "seed {seed}");
             }
             for (_, claim) in kept.content.pending_claims().chain(kept.names.pending_claims()) {
-                let Some(answer) = image.trial(claim).unwrap() else { continue };
+                let Some(answer) = image.trial(claim, &mut |_| false).unwrap() else { continue };
                 assert_eq!(
                     answer,
                     (track.rivals(claim).unwrap(), track.trial(claim).unwrap()),
@@ -357,7 +357,10 @@ fn check_batches(seed: u64, file: FileId, patches: &[Patch], rng: &mut StdRng, i
         assert_eq!(changes, expected, "changes, seed {seed}");
         for (_, claim) in kept.content.pending_claims().chain(kept.names.pending_claims()) {
             let expected = || (track.rivals(claim).unwrap(), track.trial(claim).unwrap());
-            image.trial(claim).unwrap().inspect(|own| assert_eq!(*own, expected(), "trial, seed {seed}"));
+            image
+                .trial(claim, &mut |_| false)
+                .unwrap()
+                .inspect(|own| assert_eq!(*own, expected(), "trial, seed {seed}"));
         }
         assert_eq!(
             kept.image.open_conflicts() as usize,
@@ -435,7 +438,7 @@ fn a_first_name_agrees_with_its_track_while_claims_keep_it() {
             assert_eq!(image.names.has_claims(), !pending.is_empty());
             for claim in pending.iter().map(|it| it.id) {
                 let expected = (track.rivals(claim).unwrap(), track.trial(claim).unwrap());
-                assert_eq!(image.trial(claim).unwrap(), Some(expected));
+                assert_eq!(image.trial(claim, &mut |_| false).unwrap(), Some(expected));
             }
             for kept_edit in claims.map(|it| nth(it, 0)).chain([file.0]) {
                 let edit = deciding(TrackKind::Name, file, &[], &[kept_edit]);

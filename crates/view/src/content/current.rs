@@ -117,6 +117,7 @@ impl Contents {
             *through = links.first().map_or(last.offset, |next| next.previous);
         }
         if links.is_empty() {
+            names.track().inspect(|it| self.namespace.tracks.lend(it));
             return Ok(());
         }
         let names = self.chains.name_track(id, &file.names, names)?;
@@ -129,6 +130,7 @@ impl Contents {
             }
             self.chains.add(Arc::make_mut(names), links, None, None, changes)?;
         }
+        self.namespace.tracks.lend(names);
         Ok(())
     }
 
@@ -247,8 +249,9 @@ impl Contents {
         let (chains, file) = (&self.chains, self.files.get(ix));
         if let Some(names) = loaded.names.track().filter(|it| chains.checkpoint_is_due(&it.progress)) {
             let (id, tail) = (names.progress.id, names.progress.through);
-            self.namespace.checkpoint(chains.reduce(id, &file.names, tail)?)?;
+            self.namespace.tracks.checkpoint(chains.reduce(id, &file.names, tail)?)?;
             loaded.names = Naming::Track(Arc::new(chains.reduce(id, &self.files.get(ix).names, tail)?));
+            loaded.names.track().inspect(|it| self.namespace.tracks.lend(it));
         }
         let track = self.tracks.peek(&ix).map(|tracked| tracked.current);
         match track.filter(|track| track.progress.through == loaded.content.progress.through) {

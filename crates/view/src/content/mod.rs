@@ -272,7 +272,7 @@ impl Contents {
         }
         if let Some(then) = then {
             drop(loaded);
-            let (names, rival) = self.names_at(ix, &file, names, &snapshot)?;
+            let (names, rival) = self.names_at(ix, names, &snapshot)?;
             let mut seen = self.seen(names, then.reduced.clone(), rival, snapshot);
             seen.still.clone_from(&then.still);
             return Ok(Some(Looked::Track(seen)));
@@ -305,7 +305,7 @@ impl Contents {
         ask: impl FnOnce(ImageState) -> Result<Option<T>>,
     ) -> Result<Looked<'_, T>> {
         let (chains, id) = (&self.chains, file.track(ix, TrackKind::Content));
-        let (names, rival) = self.names_at(ix, file, names, &snapshot)?;
+        let (names, rival) = self.names_at(ix, names, &snapshot)?;
         let mut content = match self
             .tracks
             .peek(&ix)
@@ -332,13 +332,14 @@ impl Contents {
     fn names_at(
         &self,
         ix: FileIx,
-        file: &File,
         later: Option<Arc<Reduced>>,
         snapshot: &Snapshot,
     ) -> Result<(Arc<Reduced>, Option<PathClaim>)> {
         let known = later.map(|later| self.chains.rewind(&later, snapshot)).transpose()?.flatten();
-        let reduce = || self.chains.reduce_at(file.track(ix, TrackKind::Name), &file.names, snapshot);
-        Ok((known.map_or_else(|| reduce().map(Arc::new), Ok)?, self.namespace.rival(ix, snapshot)?))
+        Ok((
+            known.map_or_else(|| self.namespace.track(ix, snapshot), Ok)?,
+            self.namespace.rival(ix, snapshot)?,
+        ))
     }
 
     fn rewound(&self, later: &Arc<Reduced>, snapshot: &Snapshot) -> Result<Option<Arc<Reduced>>> {

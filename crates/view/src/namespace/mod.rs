@@ -8,6 +8,7 @@ mod notes;
 mod paths;
 mod sites;
 mod sole;
+mod tracks;
 mod tree;
 mod walk;
 
@@ -19,6 +20,7 @@ use ogv_reduce::{PathClaim, Paths as _};
 use paths::Claimant;
 pub use paths::Paths;
 use quick_cache::sync::Cache;
+use tracks::NameTracks;
 
 use crate::chain::{Chains, Reduced};
 use crate::files::{Files, Place};
@@ -28,6 +30,8 @@ use crate::timeline::Snapshot;
 /// The best of more claims on one path is remembered, or a sweep would find it again for each of them.
 const FEW_CLAIMANTS: usize = 8;
 const CACHED: usize = 4096;
+/// The part of the memory for caches that is for name tracks.
+const TRACKS_SHARE: u64 = 16;
 
 /// A file that claims some path, and its mode.
 type Holder = (FileIx, Mode);
@@ -36,6 +40,7 @@ pub struct Namespace {
     files: Arc<Files>,
     chains: Arc<Chains>,
     pub paths: Paths,
+    pub tracks: NameTracks,
     /// A listing meets a file once for each path that it has ever had.
     named: Cache<(FileIx, Version), Arc<Named>>,
     /// Which file has the best claim on a crowded path, at a cut.
@@ -57,11 +62,13 @@ pub struct Named {
     /// Its path, or the last that it had. Empty if the file does not exist.
     pub last_path: RepoPath,
     pub has_open_conflicts: bool,
+    has_pending_claims: bool,
 }
 
 impl Namespace {
-    pub fn new(files: Arc<Files>, chains: Arc<Chains>, paths: Paths) -> Self {
+    pub fn new(files: Arc<Files>, chains: Arc<Chains>, paths: Paths, cache_bytes: u64) -> Self {
         Self {
+            tracks: NameTracks::new(files.clone(), chains.clone(), cache_bytes / TRACKS_SHARE),
             files,
             chains,
             paths,
@@ -71,10 +78,8 @@ impl Namespace {
         }
     }
 
-    /// A file's name track, which is not kept.
-    pub fn track(&self, ix: FileIx, snapshot: &Snapshot) -> Result<Reduced> {
-        let file = self.files.get(ix);
-        self.chains.reduce_at(file.track(ix, TrackKind::Name), &file.names, snapshot)
+    pub fn track(&self, ix: FileIx, snapshot: &Snapshot) -> Result<Arc<Reduced>> {
+        self.tracks.at(ix, snapshot)
     }
 
     pub fn named(&self, ix: FileIx, snapshot: &Snapshot) -> Result<Arc<Named>> {
@@ -83,29 +88,19 @@ impl Namespace {
         let version =
             if is_whole { Version::Through(file.names.tail) } else { Version::At(snapshot.cut.clone()) };
         self.named.get_or_insert_with(&(ix, version), || {
-            let reduced = self.chains.reduce_at(file.track(ix, TrackKind::Name), &file.names, snapshot)?;
-            let Reduced { track, .. } = &reduced;
+            let track = &self.track(ix, snapshot)?.track;
             let (last_path, has_open_conflicts) =
                 (track.last_path().unwrap_or_default(), track.has_open_conflicts());
-            let named = Named { claim: track.claim(), last_path, has_open_conflicts };
-            if is_whole {
-                self.checkpoint(reduced)?;
-            }
-            Ok(Arc::new(named))
+            let has_pending_claims = track.pending_claims().next().is_some();
+            Ok(Arc::new(Named { claim: track.claim(), last_path, has_open_conflicts, has_pending_claims }))
         })
-    }
-
-    /// Saves a name track that has every link up to its last, if that is due.
-    pub fn checkpoint(&self, mut names: Reduced) -> Result<()> {
-        if self.chains.checkpoint_is_due(&names.progress) {
-            let chain = self.files.get(names.progress.id.ix).names;
-            self.chains.prepare_track(&mut names, &chain)?.and_then(|prepared| self.files.install(prepared));
-        }
-        Ok(())
     }
 
     /// The path that the file claims, whether or not it gets it.
     pub fn entry(&self, ix: FileIx, snapshot: &Snapshot) -> Result<Option<Entry>> {
+        if self.files.get(ix).is_gone_by(snapshot.lower) {
+            return Ok(None);
+        }
         Ok(self.named(ix, snapshot)?.claim.as_ref().map(|claim| claim.entry.clone()))
     }
 
@@ -115,12 +110,15 @@ impl Namespace {
         let is_current = file.renamed <= snapshot.lower;
         match file.place {
             Place::At(at, mode) if is_current => return Ok((at == serial).then_some(mode)),
-            Place::Nowhere if is_current => return Ok(None),
+            Place::Nowhere | Place::Gone if is_current => return Ok(None),
             _ => {}
         }
-        let entry = self.claim(ix, snapshot)?.filter(|claim| !claim.waits).map(|claim| claim.entry);
+        let named = self.named(ix, snapshot)?;
+        let entry = named.claim.clone().filter(|claim| !claim.waits).map(|claim| claim.entry);
         if is_current {
             let place = match &entry {
+                // Without renames, a link that only keeps the name leaves the place as it is.
+                None if named.claim.is_none() && !named.has_pending_claims && file.has_renames => Place::Gone,
                 None => Place::Nowhere,
                 Some(entry) if entry.path.0 == path => Place::At(serial, entry.mode),
                 Some(entry) => {
@@ -169,6 +167,9 @@ impl Namespace {
     }
 
     fn claim(&self, ix: FileIx, snapshot: &Snapshot) -> Result<Option<PathClaim>> {
+        if self.files.get(ix).is_gone_by(snapshot.lower) {
+            return Ok(None);
+        }
         Ok(self.named(ix, snapshot)?.claim.clone())
     }
 

@@ -173,7 +173,7 @@ mod tests {
 
     #[test]
     fn a_dictionary_that_could_not_be_learnt_is_empty_and_works() {
-        let (storage, _) = Storage::open::<()>(Arc::new(ogv_disk::MemoryDisk::new(1)), "view").unwrap();
+        let (storage, _) = Storage::open::<()>(Arc::new(ogv_disk::MemoryDisk::new(1)), "view", 0).unwrap();
         storage.compressor.learn();
         for length in [WORTH_TRYING, LONG - 1] {
             let small = storage.compressor.compress_sent(&for_sending(vec![7; length]));

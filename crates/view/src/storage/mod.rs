@@ -28,8 +28,8 @@ use table::Table;
 
 /// Whoever appends writes the logs out past this. Upkeep does so long before.
 const BUFFER_BYTES: usize = 16 << 20;
-/// A view that cannot write goes on in memory, up to so much of its logs.
-const UNWRITTEN_BYTES: usize = 256 << 20;
+/// A view that cannot write goes on in memory, until its logs take half as much as its caches may, or this.
+const MOST_UNWRITTEN: usize = 256 << 20;
 
 pub struct Storage {
     pub logs: Logs,
@@ -38,6 +38,7 @@ pub struct Storage {
     pub compressor: Compressor,
     pub authors: Numbers<OpId>,
     pub streams: Numbers<StreamId>,
+    most_unwritten: usize,
     /// Set once what is in memory may differ from what a commit would save.
     is_broken: AtomicBool,
 }
@@ -63,7 +64,11 @@ fn read_at(file: &dyn File, offset: u64, buffer: &mut [u8]) -> Result<()> {
 
 impl Storage {
     /// Opens what is in `directory` at its last commit, and gives the manifest of that, if there has been one.
-    pub fn open<M: DeserializeOwned>(disk: Arc<dyn Disk>, directory: &str) -> Result<(Storage, Option<M>)> {
+    pub fn open<M: DeserializeOwned>(
+        disk: Arc<dyn Disk>,
+        directory: &str,
+        cache_bytes: u64,
+    ) -> Result<(Storage, Option<M>)> {
         let file = disk.open(&format!("{directory}/log"))?;
         let stash = Stash::new(disk.open(&format!("{directory}/stash"))?)?;
         let rows = Rows(Arc::new(Table::open(disk, format!("{directory}/table"), keys::filtered)?));
@@ -73,6 +78,7 @@ impl Storage {
             compressor: Compressor::load(&rows)?,
             authors: Numbers::load(&rows, Key::Author)?,
             streams: Numbers::load(&rows, Key::Stream)?,
+            most_unwritten: (cache_bytes as usize / 2).clamp(BUFFER_BYTES, MOST_UNWRITTEN),
             is_broken: AtomicBool::new(false),
             rows,
             stash,
@@ -108,8 +114,8 @@ impl Storage {
     pub fn make_room(&self) -> Result<()> {
         let buffered = self.logs.buffered();
         let most = if self.logs.is_flushing() { 4 * BUFFER_BYTES } else { BUFFER_BYTES };
-        match (buffered >= most).then(|| self.logs.flush()) {
-            Some(Err(error)) if buffered >= UNWRITTEN_BYTES => Err(error),
+        match (buffered >= most.min(self.most_unwritten)).then(|| self.logs.flush()) {
+            Some(Err(error)) if buffered >= self.most_unwritten => Err(error),
             _ => Ok(()),
         }
     }

@@ -330,7 +330,7 @@ mod tests {
     #[test]
     fn every_pack_has_the_join_of_what_its_stream_depended_on_across_pages_and_commits() {
         let mut random = StdRng::seed_from_u64(1);
-        let storage = Arc::new(Storage::open::<()>(Arc::new(MemoryDisk::new(1)), "view").unwrap().0);
+        let storage = Arc::new(Storage::open::<()>(Arc::new(MemoryDisk::new(1)), "view", 0).unwrap().0);
         let (mut bases, stream, mut expected) =
             (Bases::new(storage.clone()), StreamId(99), vec![Cut::default()]);
         for number in 1..=3 * PACKS_PER_PAGE + 5 {

@@ -7,6 +7,7 @@ mod effort;
 mod indexes;
 mod moves;
 mod past;
+mod rivals;
 mod world;
 
 use std::collections::{BTreeMap, BTreeSet};

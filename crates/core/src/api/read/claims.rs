@@ -26,6 +26,8 @@ pub struct Verdict {
     pub steps: Vec<(Step, OpId)>,
     /// The pending claims that are its rivals, oldest first.
     pub rivals: Vec<(Age, OpId)>,
+    /// It has so many older ones that the rest were not sought. The oldest are there.
+    pub may_have_more: bool,
     /// What would go wrong if it were published, ascending. A file may have several, since a driver puts up with
     /// some that are graver than others.
     pub obstacles: Vec<(FileId, Hindrance)>,

@@ -26,14 +26,17 @@ impl Deferrals {
         self.by_older.lock().get(&older).is_some_and(|all| all.contains(&younger))
     }
 
-    /// Waits until one of `rivals` defers to `older`.
-    pub async fn until_any(&self, older: OpId, rivals: &[OpId]) {
-        loop {
+    /// Waits until each of `rivals` is over, or defers to `older`.
+    pub async fn until_clear(&self, live: &LiveView, older: OpId, mut rivals: Vec<OpId>) {
+        while let Some(&rival) = rivals.last() {
             let changed = self.changed.notified();
-            if rivals.iter().any(|&rival| self.has(older, rival)) {
-                return;
-            }
-            changed.await;
+            let is_clear = self.has(older, rival)
+                || tokio::select! {
+                    biased;
+                    _ = live.until(|_| live.view.is_over(rival)) => true,
+                    () = changed => false,
+                };
+            rivals.pop_if(|_| is_clear);
         }
     }
 

@@ -259,14 +259,10 @@ impl Driver {
     /// This node's attempts that linger for the change to be made again, each with the step that ends it.
     fn replaced(&self) -> Vec<(PendingClaim, Step)> {
         let Some(age) = self.claim().first else { return Vec::new() };
-        let lingering = Vec::from_iter(
-            self.claims.own.lock().iter().filter(|it| *it.1 == Stage::Lingering).map(|it| *it.0),
-        );
+        let mut lingering = self.live.view.attempts_pending(age);
+        lingering.retain(|id| self.claims.own.lock().get(id) == Some(&Stage::Lingering));
         let pending = lingering.into_iter().filter_map(|id| self.live.view.pending_claim(id));
-        pending
-            .filter(|it| it.age == age)
-            .filter_map(|it| it.attempt.map(|attempt| (it, attempt.failure())))
-            .collect()
+        pending.filter_map(|it| it.attempt.map(|attempt| (it, attempt.failure()))).collect()
     }
 
     async fn save_attempt(&self) -> Result<Own> {
@@ -294,22 +290,19 @@ impl Driver {
         loop {
             contest.promised.retain(|&older| !self.live.view.is_over(older));
             let (tried, mut token) = (Instant::now(), self.live.view.now()?.token);
-            let Some((Verdict { rivals, obstacles, .. }, standing)) = self.trial(&mut own, &token).await?
-            else {
-                return Ok(None);
-            };
+            let Some((mut verdict, standing)) = self.trial(&mut own, &token).await? else { return Ok(None) };
             let twins = Vec::from_iter(standing.pending.into_iter().filter(|&it| it != own.id));
             let has_others = !driving.is_new && twins.len() + standing.voided.len() > 0;
-            let may_displace = !obstacles.is_empty() && self.is_checked();
-            let obstacles = self.not_allowed(obstacles, may_displace, &token).await?;
-            let obstacles = match contest.next(&rivals, obstacles) {
+            let may_displace = !verdict.obstacles.is_empty() && self.is_checked();
+            verdict.obstacles = self.not_allowed(verdict.obstacles, may_displace, &token).await?;
+            let obstacles = match contest.next(verdict) {
                 Next::Await(rivals) => {
                     self.check_deadline()?;
-                    tokio::select! {
-                        biased;
-                        _ = self.await_ends(&rivals) => continue,
-                        () = self.claims.deferrals.until_any(own.id, &rivals) => continue,
+                    let cleared = self.claims.deferrals.until_clear(&self.live, own.id, rivals.clone());
+                    if timeout(RIVAL_WAIT, cleared).await.is_err() {
+                        self.call_for_ends(&rivals);
                     }
+                    continue;
                 }
                 Next::GiveWay(older)
                     if deferring_since.get_or_insert_with(Instant::now).elapsed() < DEFERRING =>
@@ -636,7 +629,7 @@ impl Driver {
         let patience = LINGER + DRIVING_AN_EDIT * self.edits() as u32;
         self.claims.own.lock().insert(own.id, Stage::Lingering);
         tokio::spawn(async move {
-            timeout(patience, live.until(|_| live.view.attempts_pending(age) > 1)).await.ok();
+            timeout(patience, live.until(|_| live.view.attempts_pending(age).len() > 1)).await.ok();
             let is_in_view = own.saved_in.as_ref().is_some_and(|it| live.view.cut().contains(it.pack));
             if live.view.pending_claim(own.id).is_some() {
                 own.claims.take_steps(&live, &[(own.id, own.attempt.failure())], &live.view.cut()).await.ok();
@@ -653,9 +646,7 @@ impl Driver {
         self.claims
             .look_after(&self.live, pack.map(Saved::from), self.claims.look(&self.live, false))
             .await?;
-        let pending = self.live.view.pending_claims().into_iter().filter(|it| it.attempt.is_some());
-        let alike =
-            Vec::from_iter(pending.filter(|it| Some(it.age) == self.request.change.age()).map(|it| it.id));
+        let alike = self.live.view.attempts_pending(self.request.change.age().expect("a change is a claim"));
         while !self.await_ends(&alike).await {
             self.check_deadline()?;
         }
@@ -751,23 +742,28 @@ impl Driver {
 
     /// Waits a moment for some attempts to end, and says whether all have. If not, it tells those who could end them.
     async fn await_ends(&self, attempts: &[OpId]) -> bool {
-        let view = &self.live.view;
-        if self.are_over_within(RIVAL_WAIT, attempts).await {
-            return true;
+        let are_over = self.are_over_within(RIVAL_WAIT, attempts).await;
+        if !are_over {
+            self.call_for_ends(attempts);
         }
+        are_over
+    }
+
+    fn call_for_ends(&self, attempts: &[OpId]) {
         let (peers, topology) = (&self.claims.query.peers, self.claims.query.peers.topology());
-        for (id, attempt) in attempts.iter().filter_map(|&id| Some((id, view.pending_claim(id)?.attempt?))) {
+        let mut by_node = BTreeMap::<NodeId, Vec<OpId>>::new();
+        for &id in attempts {
+            let Some(attempt) = self.live.view.pending_claim(id).and_then(|it| it.attempt) else { continue };
             let nodes = match self.claims.is_witnessed(&attempt) {
                 true => &attempt.witnesses[..],
                 false => &topology.serving(ogv_core::Shard::of_op(id))[..],
             };
-            for (node, peers) in nodes.iter().map(|&node| (node, peers.clone())) {
-                tokio::spawn(async move {
-                    peers.call_within::<()>(Duration::from_secs(1), node, &PeerCall::Awaited(id)).await
-                });
-            }
+            nodes.iter().for_each(|&node| by_node.entry(node).or_default().push(id));
         }
-        false
+        for (node, attempts) in by_node {
+            let (peers, call) = (peers.clone(), PeerCall::Awaited(attempts));
+            tokio::spawn(async move { peers.call_within::<()>(Duration::from_secs(1), node, &call).await });
+        }
     }
 }
 

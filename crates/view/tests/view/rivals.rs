@@ -1,0 +1,193 @@
+//! What a trial costs follows neither the number of its rivals, nor the history of its files or their paths.
+
+use ogv_core::api::{Hindrance, Verdict};
+use ogv_view::ENOUGH_RIVALS;
+
+use super::*;
+
+/// A view and the model, which get the same packs.
+struct Scene {
+    world: World,
+    model: Repository,
+    view: View,
+    stamp: u64,
+}
+
+impl Scene {
+    fn new() -> Self {
+        let world = World::new(&mut StdRng::seed_from_u64(0), 0);
+        let (shards, checkpoint_patches) = (ShardSet::ALL, 64);
+        let config = Config { cache_bytes: 1 << 30, shards, checkpoint_patches, ..config(&world, 0) };
+        let view = View::open(Arc::new(MemoryDisk::new(0)), "view", config).unwrap();
+        Self { model: world.repository(&Cut::default()), world, view, stamp: 0 }
+    }
+
+    fn sign(&mut self, body: Body, parents: Vec<OpId>) -> Signed {
+        self.stamp += 1;
+        let genesis = &self.world.genesis;
+        let op = Operation::new(genesis.id, genesis.id, self.stamp, body, &parents);
+        op.at_level(Level::FORMAT_3).sign(&world::signer(genesis).key).unwrap()
+    }
+
+    fn save(&mut self, ops: Vec<Signed>) {
+        ops.iter().for_each(|op| self.model.add(op).unwrap());
+        let position = Position { stream: StreamId(1), number: self.world.packs.len() as u64 + 1 };
+        let (rests_on, closure) = (Cut::default(), Cut::from_iter([position]));
+        self.world.packs.push(Written { position, rests_on, ops, closure });
+        feed(&self.view, &self.world, self.world.packs.len());
+    }
+
+    fn read(&self, file: FileId) -> FileView {
+        self.model.read(&Target::File(file), &Wanted::default()).unwrap()
+    }
+
+    /// Saves a change with its attempt, and gives those two.
+    fn attempt(&mut self, edit: Edit, read: Option<Basis>) -> [Signed; 2] {
+        let parents = Vec::from_iter(edit.spends().map(|it| it.edit.op).chain(match &edit {
+            Edit::Name { change: Some(change), .. } => Some(change.spends.op),
+            _ => None,
+        }));
+        let driver = Driver::Change(Allowance::default());
+        let change =
+            self.sign(Body::Claim(Box::new(Claim { driver, read, ..Claim::new(vec![edit]) })), parents);
+        let (withdraws, cluster, driver, witnesses, nonce) = Default::default();
+        let author = change.op.author;
+        let attempt = Attempt { change: change.id, author, withdraws, cluster, driver, witnesses, nonce };
+        let both = [change.clone(), self.sign(Body::Claim(Box::new(attempt.claim(&change))), Vec::new())];
+        self.save(both.to_vec());
+        both
+    }
+
+    fn end(&mut self, attempt: &Signed, step: Step) {
+        let step = self.sign(Body::Step { claim: attempt.id, step }, vec![attempt.id]);
+        self.save(vec![step]);
+    }
+
+    fn create(&mut self, path: &str) -> FileId {
+        let entry = Entry { path: RepoPath::new(path), mode: Mode::File };
+        let edit = self.edit(|draft| draft.create(entry, "a\nb\nc\nd\ne\nf\ng\n").unwrap());
+        let [change, attempt] = self.attempt(edit, None);
+        assert_eq!(self.trial(&attempt, &self.view.now().unwrap()), Verdict::default());
+        self.end(&attempt, Step::Publish);
+        FileId(EditId { op: change.id, index: 0 })
+    }
+
+    fn edit(&self, make: impl FnOnce(&mut Draft)) -> Edit {
+        let mut draft = Draft::new();
+        make(&mut draft);
+        let sealed = draft.seal(&world::signer(&self.world.genesis), &About::default()).unwrap();
+        sealed.operations().next().unwrap().op.edits()[0].clone()
+    }
+
+    fn trial(&self, attempt: &Signed, snapshot: &Snapshot) -> Verdict {
+        self.view.trial(attempt.id, ShardSet::ALL, None, snapshot, Effort::Full).unwrap().unwrap()
+    }
+
+    fn reduced_patches(&self) -> f64 {
+        self.view.metrics().into_iter().find(|it| it.0 == "view_reduced_patches_total").unwrap().1
+    }
+
+    /// How many patches are reduced in each quarter of some rounds.
+    fn costs(&mut self, rounds: usize, mut round: impl FnMut(&mut Self)) -> [f64; 4] {
+        [(); 4].map(|()| {
+            let before = self.reduced_patches();
+            for _ in 0..rounds / 4 {
+                round(self);
+                self.view.materialise(ALL).unwrap();
+            }
+            self.reduced_patches() - before
+        })
+    }
+}
+
+#[test]
+fn a_trial_in_a_crowd_names_the_oldest_rivals_and_all_of_them_unless_it_says_so() {
+    let mut partial = [0, 0];
+    for seed in 0..seeds(20) {
+        let (random, mut scene) = (&mut StdRng::seed_from_u64(seed), Scene::new());
+        let file = scene.create("f");
+        let view = scene.read(file);
+        let attempts = Vec::from_iter((0..30).map(|number| {
+            let (kind, line) = (random.gen_range(0..10), random.gen_range(0..6));
+            let edit = scene.edit(|draft| match kind {
+                0 => draft.delete(&view).unwrap(),
+                1 => draft.rename(&view, RepoPath::new(format!("to/{number}"))).unwrap(),
+                _ => draft.splice(&view, line..line + 1, format!("{number}\n")).unwrap(),
+            });
+            let [_, attempt] = scene.attempt(edit, None);
+            attempt
+        }));
+        let (snapshot, ids) =
+            (scene.view.now().unwrap(), BTreeSet::from_iter(attempts.iter().map(|it| it.id)));
+        for attempt in &attempts {
+            let (verdict, all) =
+                (scene.trial(attempt, &snapshot), scene.model.verdict(attempt.id).unwrap().rivals);
+            let mut expected = Vec::from_iter(all.into_iter().filter(|it| ids.contains(&it.1)));
+            let is_crowded = expected.iter().filter(|it| Some(it.0) < attempt.age()).count() >= ENOUGH_RIVALS;
+            expected.truncate(if is_crowded { ENOUGH_RIVALS } else { usize::MAX });
+            assert_eq!((verdict.rivals, verdict.may_have_more), (expected, is_crowded), "seed {seed}");
+            partial[usize::from(is_crowded)] += 1;
+        }
+    }
+    assert!(partial.iter().all(|&count| count > 100), "{partial:?}");
+}
+
+#[test]
+fn a_condition_meets_the_oldest_writers_within_it_and_no_others() {
+    let mut scene = Scene::new();
+    let files = Vec::from_iter((0..40).map(|it| scene.create(&format!("{}/{it}", ["src", "docs"][it % 2]))));
+    let read = Basis { cut: Cut::clone(&scene.view.cut()), paths: vec![RepoPath::new("src")] };
+    let attempts = Vec::from_iter(files.iter().map(|&file| {
+        let edit = scene.edit(|draft| draft.splice(&scene.read(file), 0..1, "new\n").unwrap());
+        let [_, attempt] = scene.attempt(edit, Some(read.clone()));
+        attempt
+    }));
+    let rivals = |scene: &Scene, attempt| {
+        let verdict = scene.trial(attempt, &scene.view.now().unwrap());
+        (Vec::from_iter(verdict.rivals.iter().map(|it| it.1)), verdict.may_have_more)
+    };
+    let writers = Vec::from_iter(attempts.iter().step_by(2).map(|it| it.id));
+    assert_eq!(rivals(&scene, &attempts[0]), (writers[1..].to_vec(), false));
+    assert_eq!(rivals(&scene, &attempts[39]), (writers[..ENOUGH_RIVALS].to_vec(), true));
+    scene.end(&attempts[0], Step::Publish);
+    let obstacles = scene.trial(&attempts[39], &scene.view.now().unwrap()).obstacles;
+    assert_eq!(obstacles, [(files[0], Hindrance::Changed)]);
+}
+
+#[test]
+fn contended_moves_of_a_file_reduce_no_more_as_its_names_grow() {
+    let mut scene = Scene::new();
+    let (file, other) = (scene.create("f"), scene.create("other"));
+    let costs = scene.costs(80, |scene| {
+        // A path that another file has had, so that the trial looks at both.
+        let [_, away] = {
+            let to = RepoPath::new(format!("other-{}", scene.stamp));
+            scene.attempt(scene.edit(|draft| draft.rename(&scene.read(other), to).unwrap()), None)
+        };
+        let left = scene.read(other).entry.unwrap().path;
+        scene.end(&away, Step::Publish);
+        let moves = [left, RepoPath::new("a"), RepoPath::new("b")].map(|to| {
+            let [_, attempt] =
+                scene.attempt(scene.edit(|draft| draft.rename(&scene.read(file), to).unwrap()), None);
+            (attempt, scene.view.now().unwrap())
+        });
+        for (number, (attempt, snapshot)) in moves.iter().enumerate() {
+            assert_eq!(scene.trial(attempt, snapshot).rivals.len(), number);
+        }
+        for ((attempt, _), step) in moves.iter().zip([Step::Publish, Step::Void, Step::Void]) {
+            scene.end(attempt, step);
+        }
+    });
+    assert!(costs[3] < 2.0 * costs[0] && costs.iter().all(|&it| it < 20.0 * 50.0), "{costs:?}");
+}
+
+#[test]
+fn a_path_that_is_created_and_deleted_again_and_again_costs_the_same() {
+    let costs = Scene::new().costs(200, |scene| {
+        let file = scene.create("p");
+        let [_, attempt] = scene.attempt(scene.edit(|draft| draft.delete(&scene.read(file)).unwrap()), None);
+        assert_eq!(scene.trial(&attempt, &scene.view.now().unwrap()), Verdict::default());
+        scene.end(&attempt, Step::Publish);
+    });
+    assert!(costs[3] < 1.2 * costs[0], "{costs:?}");
+}

@@ -35,8 +35,12 @@ impl Count<'_> {
             [&self.older, &self.newer, &self.missed, &self.missed_before]
                 .map(|texts| FxHashSet::from_iter(texts.iter().map(|it| counted(it))));
         let is_missed = |text: &[u8]| missed.contains(text) || missed_before.contains(text);
+        // A `}` says something only if it was taken away alone, and not with a block.
+        let is_alone = !missed.iter().any(|it| is_worded(it));
+        let is_telling =
+            |text: &[u8]| is_worded(text) || is_alone && !text.is_empty() && missed.contains(text);
         let remark = |what: &str, among: &[&[u8]], is_odd: &dyn Fn(&[u8]) -> bool| {
-            let odd = among.iter().map(|it| counted(it)).filter(|it| is_odd(it) && is_worded(it));
+            let odd = among.iter().map(|it| counted(it)).filter(|it| is_odd(it) && is_telling(it));
             Some(Left { path: path.clone(), line: None, reason: format!("{what}: {}", quoted(odd)?) })
         };
         // A text that the file has had in other places all along is no sign of anything.

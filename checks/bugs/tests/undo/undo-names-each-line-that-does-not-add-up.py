@@ -38,4 +38,11 @@ for where in ("main", "open", "merged"):
         count = ada.read(path).text.split().count("x")
         if (count == wanted) == ('"x"' in said):
             wrong.append((path, count, said))
+
+# A brace that was moved and then removed is named too.
+create(main, {"brace": lines("1 } 2 3 4 5")})
+move = main.land(main.read("brace").write(lines("1 2 3 4 } 5")), message="Move")
+main.land(main.read("brace").write(lines("1 2 3 4 5")), message="Remove")
+said = " ".join(it.reason for it in main.undo(move.op).left)
+"}" not in main.read("brace").text or '"}"' in said or wrong.append(("brace", said))
 verdict(not wrong, wrong)

@@ -7,6 +7,7 @@
 
 mod agent;
 mod arbiters;
+mod args;
 mod around;
 mod backlog;
 mod beside;
@@ -44,6 +45,7 @@ use ogv_net::Url;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
+pub use crate::args::{Args, Outcome};
 pub use crate::backlog::Backlog;
 pub use crate::histogram::Percentiles;
 pub use crate::load::{Beside, Load, Options, Shape, Share};

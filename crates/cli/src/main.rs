@@ -1,6 +1,5 @@
 //! The `ogv` command. This is the only crate that prints.
 
-mod allocator;
 mod commands;
 mod context;
 mod describe;
@@ -82,7 +81,7 @@ fn main() -> ExitCode {
     if std::env::args_os().next().is_some_and(|name| name == tester::keeper::NAME) {
         return tester::keeper::run().map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS);
     }
-    let huge_pages = allocator::refuse_huge_pages();
+    let huge_pages = ogv_allocator::refuse_huge_pages();
     let Cli { command, context } = match parse() {
         Ok(cli) => cli,
         Err(usage) => return failure::report_usage(&usage),

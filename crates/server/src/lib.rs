@@ -9,10 +9,17 @@ mod gauges;
 mod listener;
 mod memory;
 mod monitor;
+#[cfg(not(feature = "http"))]
+mod no_http;
 mod process;
 mod saved;
 mod server;
 pub mod testing;
+
+#[cfg(not(feature = "http"))]
+use no_http as http;
+#[cfg(feature = "http")]
+use ogv_http as http;
 
 pub use cluster::{ClusterDir, Founding, Host, Origin, Running, SERVED, check_distinct};
 pub use config::{Config, node_named};

@@ -13,9 +13,8 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use ogv_http::Api;
-
 use crate::accept::next_socket;
+use crate::http::Api;
 
 /// More wait in the kernel's queue.
 const HANDSHAKES: u64 = 1024;

@@ -81,7 +81,7 @@ impl Server {
         .await?;
 
         let mut tasks = JoinSet::new();
-        let api = ogv_http::Api::new(node.clone(), id, identity.pin()?)?;
+        let api = crate::http::Api::new(node.clone(), id, identity.pin()?)?;
         tasks.spawn(listener::serve(listener, Acceptor::new(&identity)?, node.clone(), api));
         tasks.spawn(keep_layout(node.clone(), config.folder.join(LAYOUT), version));
         tasks.spawn(saved::keep(node.clone(), config.folder.clone(), once_saved));

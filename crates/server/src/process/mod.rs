@@ -20,7 +20,7 @@ fn prepare_process() {
     // A panic is a broken invariant, and the tasks that outlived it could serve a wrong tree.
     std::panic::set_hook(Box::new(|panic| {
         let backtrace = std::backtrace::Backtrace::force_capture();
-        if ogv_http::is_contained() {
+        if crate::http::is_contained() {
             return tracing::error!(%panic, %backtrace, "an HTTP request failed");
         }
         tracing::error!(%panic, %backtrace, "stopping");

@@ -20,6 +20,7 @@ pub const PATIENCE: Duration = Duration::from_secs(120);
 ///
 /// The first run creates the cluster, with your key as admin. Each node is a process of its own, and keeps
 /// its address. One whose data directory is gone comes back as a replaced disk.
+/// OGV_NODE_PROGRAM gives the path of another build to run as the nodes.
 #[derive(clap::Args)]
 pub struct Up {
     /// Where the cluster is kept
@@ -77,7 +78,9 @@ pub async fn up(args: Up, cx: &Context) -> Result<()> {
 
 pub async fn run_nodes(cluster: &ClusterDir, cx: &Context) -> Result<Vec<Running>> {
     let _bar = output::progress("Starting the nodes");
-    cluster.up(&std::env::current_exe()?, cx.timeout.unwrap_or(PATIENCE)).await
+    let program = std::env::var_os("OGV_NODE_PROGRAM").filter(|it| !it.is_empty());
+    let program = program.map_or_else(std::env::current_exe, std::path::absolute)?;
+    cluster.up(&program, cx.timeout.unwrap_or(PATIENCE)).await
 }
 
 pub async fn start(cluster: &ClusterDir, cx: &Context) -> Result<()> {

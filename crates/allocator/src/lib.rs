@@ -1,4 +1,5 @@
-//! The allocator and its settings. `journal/serving-a-request.md` has what each gains.
+//! The allocator of every binary that uses this crate, and its settings.
+//! `journal/serving-a-request.md` has what each gains.
 
 #![allow(unsafe_code)]
 

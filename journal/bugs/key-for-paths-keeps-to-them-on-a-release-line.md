@@ -6,7 +6,7 @@ Area: Keys
 
 **Cause.** Admission judged a work by its files' paths on main.
 
-**Fix.** Admission lays the branch's names with and without the work (`repo/src/branch/reach.rs`). The key must be able to write every file that the work edits, settles an edit of, or moves, at its path on the branch. Unless it is a release line, the path on main counts too. Laying is unchanged, so no tag's tree is.
+**Fix.** Admission lays the branch's names with and without the work (`node/src/ingest/work_paths.rs`). The key must be able to write every file that the work edits, settles an edit of, or moves, at its path on the branch. Unless it is a release line, the path on main counts too. Laying is unchanged, so no tag's tree is.
 
 **Test.** `checks/bugs/tests/keys/key-for-paths-keeps-to-them-on-a-release-line.py`.
 

@@ -40,8 +40,6 @@ mod outbox;
 mod outcome;
 mod owed;
 mod own;
-#[doc(hidden)]
-pub mod pattern;
 mod plan;
 mod presenting;
 #[doc(hidden)]

@@ -29,6 +29,7 @@ mod retry;
 mod routes;
 mod spread;
 mod submit;
+mod tags;
 mod tuning;
 
 pub use authors::Authors;

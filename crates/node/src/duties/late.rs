@@ -16,7 +16,7 @@ use ogv_core::{
 };
 use ogv_core::{RepoPath, Result, Shard, StreamId, Terms, Token, TrackKind, Wanted, WantedConflicts};
 use ogv_disk::{Disk, blocking};
-use ogv_repo::Client;
+use ogv_transport::Client;
 use ogv_view::Snapshot;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -27,6 +27,10 @@ use crate::duties::tuning::{
     GLANCE, LATELY, MENDED_AT_ONCE, MOMENTS, PAST_KEPT_EVERY, ROUND, SAVED_KEPT, STOOD,
 };
 use crate::views::{Late, LiveView, Moment, Past};
+
+async fn read(client: &Client, file: FileId, wanted: Wanted) -> Result<FileView> {
+    client.read_files(vec![(Target::File(file), wanted)]).await?.remove(0)
+}
 
 /// The file that has two [`Moment`]s for the next start, the older of which had stood by the time of the newer.
 const KEPT_PAST: &str = "stood";
@@ -277,7 +281,7 @@ impl Duties {
             let now = live.view.now()?;
             let wanted =
                 Wanted { lines: Some(0..0), conflicts: WantedConflicts::Outline, ..Wanted::default() };
-            let view = client.at(Token::clone(&now.token)).read(Target::File(file), wanted).await?;
+            let view = read(&client.at(Token::clone(&now.token)), file, wanted).await?;
             let before = client.at(Token::clone(&late.without));
             let (mut held, mut late_edits) = (BTreeSet::new(), BTreeSet::new());
             for (winner, lost_at) in intruders(live, &client, &view, late).await? {
@@ -373,7 +377,7 @@ async fn fates(
 ) -> Result<Option<FileView>> {
     let wanted =
         Wanted { lines: Some(0..0), fates: Vec::from_iter(BTreeSet::from_iter(ops)), ..Wanted::default() };
-    match client.read(Target::File(file), wanted).await {
+    match read(client, file, wanted).await {
         Err(error) if error.code == Code::NotFound => Ok(None),
         view => view.map(Some),
     }

@@ -9,6 +9,7 @@ use ogv_core::api::{BranchFacts, BranchReading, OpenBranch, Protection, Said};
 use ogv_core::branch::{Act, Merge, Merging, Need, Protect, Settling, Test};
 use ogv_core::{Basis, Claim, Cut, Hash, Listing, OpId, Position, RepoPath, Result, Signed, Token, fail};
 use ogv_edit::branch::{Base, Branch, Laid, Needs};
+use ogv_transport::Client;
 use ogv_view::Snapshot;
 
 use crate::ingest::OwnClients;
@@ -31,7 +32,7 @@ struct Passage<'a> {
     query: &'a Query,
     live: &'a LiveView,
     at: Snapshot,
-    main: ogv_repo::Snapshot,
+    main: Client,
     merging: &'a Merging,
     read: &'a Basis,
     lists: &'a [Listing],
@@ -51,15 +52,7 @@ impl Gate {
         };
         let (at, main) =
             (live.snapshot(token, true).await?, self.clients.under(live, OpId::default()).at(token.clone()));
-        let passage = Passage {
-            query: &self.query,
-            live,
-            at,
-            main: ogv_repo::Snapshot::clone(&main),
-            merging,
-            read,
-            lists,
-        };
+        let passage = Passage { query: &self.query, live, at, main, merging, read, lists };
         match Box::pin(passage.check()).await {
             Err(error) if error.retryable() => Err(error),
             checked => Ok(checked.err()),
@@ -86,7 +79,7 @@ impl Passage<'_> {
             (self.live.view.catalog().rules(&self.at), Vec::from_iter(merges.iter().map(Merge::state)));
         let mut passed = BTreeMap::<(OpId, Vec<RepoPath>), BTreeSet<&str>>::new();
         for (merge, (open, branch, places)) in merges.iter().zip(branches) {
-            let laid = self.main.lay(&branch, &mut base).await?;
+            let laid = ogv_lay::lay(&self.main, &branch, &mut base).await?;
             if !laid.is_clean() {
                 let name = &merge.name;
                 fail!(Invalid, "the branch {name} cannot be merged: it has a conflict"; "see `ogv conflicts --branch {name}`");
@@ -138,7 +131,7 @@ impl Passage<'_> {
         }
         let mut base = Base::for_checking(branches.iter().map(|it| &it.1));
         branches.iter().for_each(|it| needs.join(it.1.lay(&base).err().unwrap_or_default()));
-        self.main.supply(needs, &mut base).await.map(|()| (branches, base))
+        ogv_lay::supply(&self.main, needs, &mut base).await.map(|()| (branches, base))
     }
 
     async fn branch(&self, merge: &Merge, facts: BranchFacts) -> Result<State> {

@@ -69,8 +69,8 @@ pub async fn check_opening(
         (Some(open), _) if !open.works.contains(&signed.id) && (is_late || settles || is_others(&open)) => {
             let exact = (*context.live.snapshot(&token, false).await?.token).clone();
             let main = clients.under(context.live, OpId::default()).at(exact);
-            let at = main.branches_at(std::slice::from_ref(name)).await?.remove(0);
-            let works = at.branch().works();
+            let (now, under) = ogv_lay::read_branch(&main, name).await?;
+            let works = now.works();
             // To refuse the rest of a change would leave half of it.
             if works.iter().any(|it| it.id == signed.id || it.op.is_fellow_of(&signed.op)) {
                 return Ok(());
@@ -82,14 +82,14 @@ pub async fn check_opening(
             if is_others(&open) && change.iter().any(|it| it.op.first_unseen() <= start) {
                 return Err(namesake(name));
             }
-            if at.branch().has_rival_of(signed) {
+            if now.has_rival_of(signed) {
                 fail!(
                     Invalid, "nothing is saved, as someone has decided or undone the same edit of the branch {name} since this was made";
                     "look at the branch, then try again"
                 );
             }
             if is_late {
-                Box::pin(at.refuse_displacing(&change)).await?;
+                ogv_lay::refuse_displacing(&under, name, &now, &change).await?;
             }
             Ok(())
         }

@@ -22,6 +22,7 @@ mod signer;
 mod staleness;
 mod throttle;
 mod tuning;
+mod work_paths;
 
 pub use abroad::Abroad;
 pub use admit::Admission;

@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use ogv_core::api::{News, Request};
 use ogv_core::{OpId, Result};
-use ogv_repo::Client;
-use ogv_transport::{Embedded, Options};
+use ogv_transport::{Client, Embedded, Options};
 
 use crate::cluster::{PeerCall, Peers};
 use crate::ingest::Signer;
@@ -49,6 +48,6 @@ impl OwnClients {
             let peers = peers.clone();
             async move { peers.call(peers.me, &PeerCall::Answer { key, request, hops: 2 }).await }
         };
-        self.clients.client_as(secret, grant, answer).into()
+        self.clients.client_as(secret, grant, answer)
     }
 }

@@ -15,6 +15,7 @@ use ogv_view::{Catalog, Guard, Snapshot};
 
 use crate::ingest::OwnClients;
 use crate::ingest::rights::{Context, fetch};
+use crate::ingest::work_paths::paths_of_work;
 use crate::query::Query;
 
 /// What an operation's paths are held against.
@@ -76,7 +77,7 @@ impl Bounds {
         let Context { live, beside, token, .. } = context;
         let main =
             clients.under(live, OpId::default()).at((*live.snapshot(token, false).await?.token).clone());
-        let paths = main.paths_of_work(work, beside.values().cloned().collect()).await?;
+        let paths = paths_of_work(&main, work, beside.values().cloned().collect()).await?;
         let name = live.view.catalog().name(work.op.author).unwrap_or_default();
         paths
             .iter()

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use ogv_core::api::{FileHits, Hit, SearchCursor, SearchPage, Target, Unsearched};
 use ogv_core::{Result, Wanted};
-use ogv_repo::pattern::{self, PAGE_TIME, Pattern, Reached};
+use ogv_pattern::{PAGE_TIME, Pattern, Reached};
 use ogv_view::{Candidate, Effort, Hunt, Needs, Searchable, Snapshot, View};
 use tokio::time::Instant;
 
@@ -85,7 +85,7 @@ impl Job {
             snapshot,
             shards: part.shards,
             scopes: searching.paths.clone(),
-            names: pattern::names(searching)?,
+            names: ogv_pattern::names(searching)?,
             needs: pattern.as_ref().map_or(Needs::NOTHING, |pattern| needs::needs(&pattern.parsed)),
         };
         Ok(Job { part, pattern, hunt, due })

@@ -22,7 +22,6 @@ mod pick;
 mod placing;
 mod protect;
 mod queue;
-mod reach;
 mod renewed;
 mod report;
 mod rest_of_change;

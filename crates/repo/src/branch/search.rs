@@ -4,12 +4,12 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use ogv_core::api::{Call, FileHits, Query, SearchCursor, SearchPage, Searching, Unsearched};
 use ogv_core::{Blob, Body, FileView, Mode, RepoPath, Result, limits};
 use ogv_edit::branch::Laid;
+use ogv_pattern::{PAGE_TIME, Pattern, Reached};
 use ogv_transport::{PARALLEL, answer};
 use tokio::time::Instant;
 
 use super::BranchAt;
 use super::tree::place_of;
-use crate::pattern::{self, PAGE_TIME, Pattern, Reached};
 
 impl BranchAt {
     pub(super) async fn search(
@@ -49,7 +49,7 @@ fn own_files<'a>(
     searching: &Searching,
     from: &SearchCursor,
 ) -> Result<Vec<&'a FileView>> {
-    let fits = pattern::names(searching)?;
+    let fits = ogv_pattern::names(searching)?;
     let is_wanted = |path: &RepoPath| {
         (searching.paths.is_empty() || searching.paths.iter().any(|scope| path.is_within(scope)))
             && !from.is_past(&path.0)

@@ -107,9 +107,11 @@ impl Admission {
             let client = self.claims.gate.clients.under(live, OpId::default()).at(Token::clone(&now.token));
             let wanted =
                 Wanted { lines: Some(0..0), conflicts: WantedConflicts::Outline, ..Wanted::default() };
-            for view in
-                client.read_all(files.iter().map(|&it| (Target::File(it), wanted.clone())).collect()).await?
+            for view in client
+                .read_files(files.iter().map(|&it| (Target::File(it), wanted.clone())).collect())
+                .await?
             {
+                let view = view?;
                 let (has, edit) =
                     (|kind| view.conflicts.iter().any(|it| it.kind == kind), view.source(view.named_by).edit);
                 if deletes.contains_key(&edit) && has(ConflictKind::DeletedAndEdited) {

@@ -23,7 +23,7 @@ A branch has all four versions. Main has only the file as it is and the conteste
 | Brings back a line | The sides, and the lines by writers whom the held author had seen, give B enough | None |
 | Anything else | The file as it was, which is read | Up to three |
 
-A bot does not read. It leaves such a conflict open, and decides the file's others.
+A bot does not read. It leaves a conflict open that does not add up by the sides alone, and decides the file's others.
 
 ## How often it refuses
 

@@ -65,7 +65,7 @@ pub struct Draft {
     pub inserted: crate::Insertions,
     /// Of a decision, what its caller must still check before it is signed.
     pub recounts: Vec<crate::Recount>,
-    /// It is a bot's, which leaves open what it would have to recount.
+    /// It is a bot's, which reads no earlier version. It leaves open what does not add up without one.
     pub(crate) is_routine: bool,
     /// Of a decision, what the writers that [may have twins](crate::may_have_twins) replace.
     pub replaces: Replaces,

@@ -8,7 +8,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::blocks::Blocks;
 use crate::contest::sides;
-use crate::count::{Count, Miscount, counted, counted_lines};
+use crate::count::{Count, counted, counted_lines};
 use crate::line::{Line, LineId, each_line, is_worded, line_ids};
 use crate::line_set::LineSet;
 use crate::rewrite::Rewrite;
@@ -104,15 +104,14 @@ impl Draft {
             }
             counts.retain(|(_, count)| !count.is_common());
         }
-        let fault = |(text, count): &(Vec<u8>, Count)| match count.merged < count.now {
-            is_lost if self.is_routine => Some(Miscount { text: text.clone(), is_lost }),
-            is_lost => count.fault(text).filter(|_| is_lost && !count.is_in_blocks),
+        let fault = |(text, count): &(Vec<u8>, Count)| {
+            count.fault(text).filter(|it| self.is_routine || it.is_lost && !count.is_in_blocks)
         };
         let path = view.last_entry.path.clone();
         if let Some(fault) = counts.iter().find_map(fault) {
             return Err(fault.refusal(&path));
         }
-        if !counts.is_empty() {
+        if !counts.is_empty() && !self.is_routine {
             let edits = parties.first.iter().map(|it| view.source(it.source).edit).collect();
             let places = parties.rivals.iter().map(|it| view.source(it.source).receipt.position);
             let cuts =
@@ -131,7 +130,9 @@ impl Draft {
         parties: &Parties<'_, 'a>,
     ) -> Result<FxHashMap<&'r [u8], (Count, isize)>> {
         let mut counts = FxHashMap::<_, (Count, isize)>::default();
-        for (line, more) in rewrite.balance().filter(|(line, _)| is_worded(counted(&line.text))) {
+        // A merge of words writes lines that no side has.
+        let is_counted = |line: &Line| line.origin.is_some() && is_worded(counted(&line.text));
+        for (line, more) in rewrite.balance().filter(|(line, _)| is_counted(line)) {
             counts.entry(counted(&line.text)).or_default().1 += more;
         }
         // Edits that are built on one held edit each show its changes, and may take back different parts of them.

@@ -440,40 +440,50 @@ impl<'a, 'l, 'g> Restoring<'a, 'l, 'g> {
                 && voids.undone_at(remover).is_none()
                 && !voids.is_undo(remover)
                 // A move that is known for one has been left as it is.
-                && self.ledger.moved_from.get(id).is_none_or(|it| returning.contains(it))
+                && self.ledger.moved_from.get(id).is_none_or(|it| {
+                    returning.contains(it) || self.ledger.standing.contains_key(it)
+                })
         };
-        let (mut edits, mut removers) = (FxHashMap::<SourceIx, Vec<&[u8]>>::default(), BTreeSet::new());
+        // A ghost names only its last remover, which may be the redo of one of these.
+        let taken_out = self
+            .ledger
+            .steps
+            .iter()
+            .flat_map(|step| step.hunks.iter().flat_map(|it| &it.old).map(|id| (id, step.edit.source)));
+        let taken_out = FxHashMap::from_iter(taken_out.filter(|(id, by)| is_missed(id, *by)));
+        let (mut edits, mut removers) =
+            (FxHashMap::<SourceIx, Vec<&[u8]>>::default(), BTreeSet::<SourceIx>::new());
         for (at, (line, gone)) in self.ghosts.iter().enumerate() {
             let Some((id, (source, number))) = line.id().zip(line.copy) else { continue };
             let texts = match () {
                 () if self.ledger.standing.contains_key(&id) => continue,
                 () if self.coming.contains(&at) => &mut count.placed,
-                () if !is_missed(&id, gone.by) => continue,
+                () if !is_missed(&id, gone.by) && !taken_out.contains_key(&id) => continue,
                 () if targets.contains(&id.0.op) => &mut count.missed,
                 () => &mut count.missed_before,
             };
             let lines =
                 edits.entry(source).or_insert_with(|| self.request.lines_of(source).unwrap_or_default());
             texts.extend(lines.get(number as usize));
-            removers.insert(gone.by);
+            removers.extend(taken_out.get(&id).into_iter().chain([&gone.by]));
         }
         // Such a line still stands if its remover was undone, and counts again from now on.
-        for step in &self.ledger.steps {
-            let old = step.hunks.iter().flat_map(|it| &it.old).filter(|id| is_missed(id, step.edit.source));
-            let going = old.filter_map(|id| self.ledger.standing.get(id)).filter(|&&at| !self.stays[at]);
-            count.missed.extend(going.map(|&at| &self.standing[at].text[..]));
-        }
+        let going =
+            taken_out.keys().filter_map(|id| self.ledger.standing.get(id)).filter(|&&at| !self.stays[at]);
+        count.missed.extend(going.map(|&at| &self.standing[at].text[..]));
         // An edit that took out a line which comes back may have moved it, however long ago that was.
         let steps = self.ledger.steps.iter().flat_map(|step| step.taken.iter().chain([step]));
         let movers =
             steps.filter(|it| it.hunks.iter().flat_map(|it| &it.old).any(|id| returning.contains(id)));
         let movers = FxHashSet::from_iter(movers.map(|it| it.id));
+        let removing = self.ledger.steps.iter().filter(|it| removers.contains(&it.edit.source));
+        let brought = FxHashSet::from_iter(removing.flat_map(|it| it.new_lines()));
         let first = removers.iter().copied().min_by_key(|&it| view.source(it).stamp);
         let first_applied = removers.iter().filter_map(|it| Some((self.moments.get(it)?, *it))).min();
         for (line, _) in self.standing.iter().zip(&self.stays).filter(|(_, stays)| **stays && first.is_some())
         {
             let is_of_a_remover = line.copy.is_some_and(|it| removers.contains(&it.0))
-                || line.id().is_some_and(|id| movers.contains(&id.0));
+                || line.id().is_some_and(|id| movers.contains(&id.0) || brought.contains(&id));
             let mut since = first.into_iter().chain(first_applied.map(|it| it.1));
             let is_newer = is_of_a_remover || since.any(|it| self.came_after(line, it));
             if is_newer { &mut count.newer } else { &mut count.older }.push(&line.text);

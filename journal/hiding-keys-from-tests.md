@@ -31,6 +31,15 @@ The question is now only whether a key lies within the list. That is asked at th
 - **Toolchains come from `PATH`.** They are only readable, and one that holds a key is left out. A system directory that holds a key is a refusal, as nothing would run without it.
 - **`/tmp` is not on the list.** To allow it unless a known key is there was weighed. But a key that is piped in is not known.
 
+A second round of testing read the key in four more ways:
+
+| The key | Why | Now |
+|---|---|---|
+| Came by `--key /dev/stdin < FILE`, and lay in a toolchain | The keeper sought it through its own standard input. | The tester resolves the name at its start. |
+| Was missing as the test began, and was then written again | A toolchain was left out only for a file that was there. | Also for the place of a missing one |
+| Was in a layer of an overlay | Such a file has two identities. | The layers come from `mountinfo`. |
+| Was in a variable, as CI services hand it over | Only `OGV_` variables were unset. | So is any that has the secret. |
+
 ## Root
 
 Root's test stays in the machine's namespaces, so it keeps its [power over the network](bugs/roots-test-may-listen-on-a-low-port.md). It loses every power that reads a file by other means than its path, such as by its handle, or that gets into the kernel's memory. It may not write `/proc`, where `core_pattern` would run a program outside.

@@ -49,7 +49,8 @@ struct News {
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
-    let (client, tester) = (cx.connect().await?, args.test.tester(args.jobs.into(), cx)?);
+    let client = cx.connect().await?;
+    let tester = args.test.tester(args.jobs.into(), &client.signer().key, cx)?;
     let scopes = if args.paths.is_empty() { vec![Default::default()] } else { cx.paths(&args.paths)? };
     let (mut queue, mut news) = (Queue::new(&client, scopes, &args.test.test), News::default());
     (queue.jobs, queue.prefix) = (args.jobs.into(), args.prefix.unwrap_or_default());

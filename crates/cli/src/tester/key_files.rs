@@ -28,22 +28,42 @@ impl KeyFile {
         }
         let mounts = std::fs::read("/proc/self/mountinfo")?;
         let mounts = Vec::from_iter(mounts.split(|&byte| byte == b'\n').filter_map(Mount::parse));
-        let mut names = vec![path.clone()];
-        for mount in &mounts {
-            let Ok(rest) = path.strip_prefix(&mount.point) else { continue };
-            let on_disk = mount.root.join(rest);
-            let others = mounts.iter().filter(|other| other.device == mount.device);
-            names
-                .extend(others.filter_map(|it| Some(below(&it.point, on_disk.strip_prefix(&it.root).ok()?))));
-        }
+        let mut names = other_names(&path, &mounts);
         names.retain(|name| name.metadata().is_ok_and(|it| identity(&it) == identity(&found)));
+        // An overlay shows a file of one of its layers under another identity.
+        let layered =
+            names.iter().chain([&path]).flat_map(|name| mounts.iter().flat_map(|it| it.across(name)));
+        let layered = Vec::from_iter(layered.filter(|name| name.is_file()));
+        names
+            .extend(layered.iter().flat_map(|name| other_names(name, &mounts)).filter(|name| name.is_file()));
         let above = names.iter().chain([&path]).flat_map(|name| name.ancestors()).flat_map(Path::metadata);
         Ok(Some(Self { holders: above.map(|it| identity(&it)).collect(), path }))
+    }
+
+    /// Where a key file that is missing now would be, as while it is being renewed.
+    pub fn awaited(path: &Path) -> Option<Self> {
+        // Another process's open file, such as `/dev/fd/3`, does not come.
+        let above =
+            path.ancestors().flat_map(Path::canonicalize).next().filter(|it| !it.starts_with("/proc"))?;
+        let holders = above.ancestors().flat_map(Path::metadata).map(|it| identity(&it)).collect();
+        Some(Self { path: path.into(), holders })
     }
 
     pub fn is_within(&self, place: &Metadata) -> bool {
         self.holders.contains(&identity(place))
     }
+}
+
+/// Where each mount of a file's device would have it.
+fn other_names(path: &Path, mounts: &[Mount]) -> Vec<PathBuf> {
+    let mut names = Vec::new();
+    for mount in mounts {
+        let Ok(rest) = path.strip_prefix(&mount.point) else { continue };
+        let on_disk = mount.root.join(rest);
+        let others = mounts.iter().filter(|other| other.device == mount.device);
+        names.extend(others.filter_map(|it| Some(below(&it.point, on_disk.strip_prefix(&it.root).ok()?))));
+    }
+    names
 }
 
 fn identity(file: &Metadata) -> (u64, u64) {
@@ -61,16 +81,33 @@ struct Mount<'a> {
     /// The part of the device that is mounted.
     root: PathBuf,
     point: PathBuf,
+    /// Of an overlay, the directories that it is made of.
+    layers: Vec<PathBuf>,
 }
 
 impl<'a> Mount<'a> {
     fn parse(line: &'a [u8]) -> Option<Self> {
         let mut fields = line.split(|&byte| byte == b' ').skip(2);
-        Some(Self {
-            device: fields.next()?,
-            root: unescape(fields.next()?)?,
-            point: unescape(fields.next()?)?,
-        })
+        let (device, root, point) = (fields.next()?, unescape(fields.next()?)?, unescape(fields.next()?)?);
+        let options = fields.last()?.split(|&byte| byte == b',');
+        let named = |option: &'a [u8]| {
+            ["lowerdir=", "lowerdir+=", "upperdir="].iter().find_map(|it| option.strip_prefix(it.as_bytes()))
+        };
+        let layers = options.filter_map(named).flat_map(|list| list.split(|&byte| byte == b':'));
+        let layers =
+            layers.filter_map(unescape).filter(|it| it.is_absolute()).flat_map(|it| it.canonicalize());
+        Some(Self { device, root, point, layers: layers.collect() })
+    }
+
+    /// The names in its layers of a file that this overlay shows, and its name for a file of one of those.
+    fn across<'b>(&'b self, path: &'b Path) -> impl Iterator<Item = PathBuf> + 'b {
+        self.layers
+            .iter()
+            .map(|layer| below(layer, self.root.strip_prefix("/").unwrap_or(&self.root)))
+            .flat_map(move |layer| {
+                let pairs = [(&self.point, &layer), (&layer, &self.point)];
+                pairs.map(|(from, to)| Some(below(to, path.strip_prefix(from).ok()?))).into_iter().flatten()
+            })
     }
 }
 

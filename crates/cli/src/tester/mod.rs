@@ -15,7 +15,7 @@ use std::process::{ChildStdin, ExitStatus, Stdio};
 use std::time::Duration;
 
 use ogv_client::TreeToTest;
-use ogv_core::{Code, Result, fail};
+use ogv_core::{Code, Result, SecretKey, fail};
 use ogv_workdir::Scratch;
 use rustix::process::{self, DumpableBehavior, Pid, Resource, Rlimit, Signal};
 use tempfile::TempDir;
@@ -51,15 +51,19 @@ pub struct TestArgs {
 
 impl TestArgs {
     /// What it finds will be signed, so its tests can read none of the keys that this command knows of.
-    pub fn tester(&self, jobs: usize, cx: &Context) -> Result<Tester<'_>> {
+    pub fn tester(&self, jobs: usize, signer: &SecretKey, cx: &Context) -> Result<Tester<'_>> {
         if self.test.is_empty() || self.test.contains(char::is_control) {
             fail!(Malformed, "{:?} cannot be the name of a test", self.test; "give one such as `--as unit`");
         }
         let copy = cx.home().ok().flatten().and_then(|home| home.settings.key.clone());
         let (own, inherited) = (ogv_client::Home::locate()?.key_path(), std::env::var_os("OGV_KEY"));
         let keys = [cx.key.clone(), copy, inherited.map(Into::into), Some(own)];
-        let keys = keys.into_iter().flatten().map(std::path::absolute).collect::<io::Result<_>>()?;
-        Tester::new(&self.run, jobs, Some(Surroundings::new(&self.allowed, &self.run.command[0], keys)?))
+        let mut keys: Vec<_> =
+            keys.into_iter().flatten().map(std::path::absolute).collect::<io::Result<_>>()?;
+        // A name such as `/dev/stdin` leads elsewhere in another process.
+        keys.extend(Vec::from_iter(keys.iter().flat_map(|path| path.canonicalize())));
+        let surroundings = Surroundings::new(&self.allowed, &self.run.command[0], keys, signer)?;
+        Tester::new(&self.run, jobs, Some(surroundings))
     }
 }
 

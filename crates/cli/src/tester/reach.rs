@@ -78,10 +78,13 @@ impl Reach {
                 "allow it less, or run this as a user who has no key file, and pipe the key to `--key /dev/stdin`"
             );
         }
+        let missing = self.keys.iter().map(Path::new).filter(|path| !path.exists());
+        let awaited = Vec::from_iter(missing.filter_map(KeyFile::awaited));
         for grant in &self.grants {
             let Ok(file) = open(grant.path.as_ref()) else { continue };
             let found = file.metadata()?;
             match keys.iter().find(|key| key.is_within(&found)) {
+                None if !grant.is_needed && awaited.iter().any(|key| key.is_within(&found)) => {}
                 None => opened.push((file, found.is_dir(), grant.may_write)),
                 Some(key) if grant.is_needed => fail!(
                     Forbidden, "no test is run, as it may use {:?}, and could read the key file {:?} there", grant.path, key.path;

@@ -5,9 +5,12 @@ use std::env;
 use std::ffi::{OsStr, OsString};
 use std::fs;
 use std::io;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use ogv_core::{Result, error};
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use ogv_core::{Result, SecretKey, error};
 use tokio::process::Command;
 
 use super::reach::{Grant, Reach};
@@ -42,6 +45,20 @@ pub struct Surroundings {
     reach: Reach,
     /// What of the user's home has a link in the test's: the place there, and where it leads.
     links: BTreeSet<(PathBuf, PathBuf)>,
+    /// The variables that have the signer's secret.
+    secret: Vec<OsString>,
+}
+
+/// A CI service hands over a key in a variable, as it is or in Base64.
+fn variables_with(key: &SecretKey) -> Vec<OsString> {
+    let secret = hex::encode(key.seed());
+    let has_it = |text: &[u8]| String::from_utf8_lossy(text).to_lowercase().contains(&secret);
+    let holds_it = |value: &OsStr| {
+        let text =
+            Vec::from_iter(value.as_encoded_bytes().iter().copied().filter(|it| !it.is_ascii_whitespace()));
+        has_it(&text) || BASE64_STANDARD.decode(text).is_ok_and(|text| has_it(&text))
+    };
+    env::vars_os().filter(|(_, value)| holds_it(value)).map(|(name, _)| name).collect()
 }
 
 fn grant(path: impl AsRef<Path>, may_write: bool, is_needed: bool) -> io::Result<Grant> {
@@ -55,7 +72,10 @@ fn listed_in(variable: &str) -> Vec<PathBuf> {
 /// What the programs on `PATH` and the command need: themselves, and the installations that they belong to.
 fn programs(command: &Path, home: &Path) -> BTreeSet<PathBuf> {
     let directories = listed_in("PATH");
-    let entries = directories.iter().flat_map(fs::read_dir).flatten().flatten();
+    // A script in a virtual environment is run by a link beside it.
+    let beside = command.parent().filter(|it| it.is_absolute() && it.ends_with("bin"));
+    let entries =
+        directories.iter().map(PathBuf::as_path).chain(beside).flat_map(fs::read_dir).flatten().flatten();
     let links = entries.filter(|it| it.file_type().is_ok_and(|kind| kind.is_symlink())).map(|it| it.path());
     let command = Vec::from_iter(command.is_absolute().then(|| command.to_owned()));
     let files = links.chain(command.clone()).flat_map(fs::canonicalize).filter(|path| path.is_file());
@@ -72,7 +92,7 @@ fn programs(command: &Path, home: &Path) -> BTreeSet<PathBuf> {
 
 impl Surroundings {
     /// Fails if one of the files `keys` is among what a test needs.
-    pub fn new(args: &AllowArgs, command: &OsStr, keys: Vec<PathBuf>) -> Result<Self> {
+    pub fn new(args: &AllowArgs, command: &OsStr, keys: Vec<PathBuf>, signer: &SecretKey) -> Result<Self> {
         let home = env::home_dir().unwrap_or_else(|| "/".into());
         let mut grants = BTreeSet::from_iter(SYSTEM.split(' ').flat_map(|path| grant(path, false, true)));
         // A new user namespace is set up in `/proc`. Root could change the kernel's settings there.
@@ -98,18 +118,23 @@ impl Surroundings {
         let reach =
             Reach { grants: Vec::from_iter(grants), keys: keys.into_iter().map(OsString::from).collect() };
         reach.check()?;
-        Ok(Self { reach, links })
+        Ok(Self { reach, links, secret: variables_with(signer) })
     }
 
     /// Furnishes the empty directory `own` for one run in the copy `root`, and points the run's variables at it.
     pub fn prepare(&self, own: &Path, root: &Path, run: &mut Command) -> io::Result<Reach> {
         let mut reach = self.reach.clone();
+        self.secret.iter().for_each(|name| _ = run.env_remove(name));
         if reach.is_everything() {
             return Ok(reach);
         }
         reach.grants.extend([grant(own, true, true)?, grant(root, true, true)?]);
         let (home, temporary) = (own.join("home"), own.join("tmp"));
         fs::create_dir(&home).and_then(|()| fs::create_dir(&temporary))?;
+        // Root's test may run a part of itself as another user, as a database's does.
+        if rustix::process::geteuid().is_root() {
+            fs::set_permissions(&temporary, fs::Permissions::from_mode(0o1777))?;
+        }
         for (place, target) in &self.links {
             let link = home.join(place);
             // What is below another link is there already.

@@ -15,10 +15,12 @@ Area: Branches and review
 
 A lost line is worse than half a change, so the fix was undone. The wrong guess was that laying the branch without the rest would show who needs it. The rest is in the tree until the decision, and others come to count on it without building on its lines.
 
-**Fix.** A decision that drops a change's last held edit plans an ordinary undo of its other files, and is refused if that is. The listing names those files. This answers the four bugs: the undo knows of moved directories, and the rest stays, named under `left`, if a decision has touched it or the key may not.
+**Fix.** A drop plans an ordinary undo of the change's other files, which the listing names. It is refused if that undo is, if a decision has touched the rest, or if the key may not. That holds for a conflict over a path too.
 
-It also stays if the rival is main's. Such a change may have stood whole for days, and to drop one file that main has by a pick must not take thirty others.
+It is also refused if the rival is main's. Such a change may have stood whole for days, and to take main's side in one file must not take thirty others. The first version let the rest stay in these cases, and named it under `left`. But main still got half a change. It also waited for the last held file, so a drop in one and a keep in the next split it.
+
+The rest stays if the tree has the dropped edit anyway, as after a pick. So it does if a directory's move finds one of its files deleted or moved away. To refuse there left no way to keep the move, as the undo of one file of it is refused too.
 
 **Not tried.** To hold a work in all its files from the start avoids that. But a read of one file would have to lay every file that shares a work with it, and one line of main could take a whole branch out of its tree.
 
-**Test.** `checks/bugs/tests/branches/change-on-a-branch-lands-whole.py`, `checks/bugs/tests/branches/dropped-change-leaves-no-half-on-a-branch.py`.
+**Test.** `checks/bugs/tests/branches/change-on-a-branch-lands-whole.py`, `checks/bugs/tests/branches/dropped-change-leaves-no-half-on-a-branch.py`, `checks/bugs/tests/branches/drop-on-a-branch-is-whole-or-refused.py`.

@@ -175,7 +175,7 @@ pub fn tell_of_earlier(earlier: &[Landed]) {
             Conclusion::Applied => "",
             Conclusion::Held => ", and is held; see `ogv conflicts --mine`",
             Conclusion::Dropped => ", and a decision has dropped it",
-            Conclusion::MergedByHand => ", and a decision has merged it by hand",
+            Conclusion::MergedByHand => ", and a decision has merged it, perhaps by hand",
             Conclusion::Unknown => ", and may be held; see `ogv conflicts --mine`",
             Conclusion::Unsaved => {
                 hint("an earlier change no longer fits, and nothing of it was saved");

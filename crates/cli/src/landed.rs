@@ -40,7 +40,7 @@ impl Context {
                 Conclusion::Applied => writeln!(out, "Landed {op}, in part")?,
                 Conclusion::Held => writeln!(out, "Held {op}")?,
                 Conclusion::Dropped => writeln!(out, "Dropped {op}")?,
-                Conclusion::MergedByHand => writeln!(out, "Merged {op} by hand")?,
+                Conclusion::MergedByHand => writeln!(out, "Merged {op}, perhaps by hand")?,
                 Conclusion::Unknown => writeln!(out, "Saved {op}, but its outcome is not known")?,
                 Conclusion::Unsaved => writeln!(out, "Not decided, and nothing was saved")?,
             }

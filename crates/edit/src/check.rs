@@ -43,7 +43,9 @@ impl Why {
             Self::Changed => "it has changed since it was read",
             Self::WithChange => "it waits with the rest of its change",
             Self::Dropped => "a decision dropped it",
-            Self::MergedByHand => "it was merged by hand, so read the file to see what is left of it",
+            Self::MergedByHand => {
+                "it was merged, perhaps by hand, so read the file to see what is left of it"
+            }
         }
     }
 }

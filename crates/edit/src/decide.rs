@@ -210,7 +210,6 @@ impl Draft {
     /// As [`Draft::decide`], with all that is known of the conflict.
     pub fn close(&mut self, case: &Case, decision: &Decision) -> Result<()> {
         let conflict = find_conflict(case.view, case.id)?;
-        self.note_decision(case, decision);
         match conflict.kind {
             ConflictKind::PathTaken => self.apart(|draft| draft.decide_path(case, conflict, decision)),
             ConflictKind::DeletedAndEdited => self.decide_deleted(case, conflict, decision),
@@ -464,6 +463,10 @@ impl Draft {
             Treatment::Write { .. } => return Ok(rewrite),
         };
         self.count_lines(&rewrite, &Parties { taken: &taken, first, rivals })?;
+        if !matches!(treatment, Treatment::Revert) && !rewrite.is_empty() {
+            let is_merged = matches!(treatment, Treatment::Combine { grain: Some(_), .. });
+            self.note_taken(rewrite.view, settled, &rewrite.placed(), is_merged);
+        }
         Ok(rewrite)
     }
 

@@ -50,7 +50,7 @@ pub struct Draft {
     pub tolerant: BTreeSet<FileId>,
     /// Of a decision, the files that it takes out of the tree without settling an edit there.
     pub(crate) ousted: BTreeSet<FileId>,
-    /// Of a decision, what it is to say of some files and held edits.
+    /// Of a decision, what it is to say of some held edits.
     pub(crate) treated: BTreeMap<EditId, crate::Treatment>,
     /// Of a decision, the key of each grant that has written in its files.
     pub keys: FxHashMap<OpId, PublicKey>,

@@ -1,20 +1,23 @@
 //! The label by which a decision says what its edits do not show. It is read only to tell authors of their work.
+//!
+//! A decision may lack a word, as those of 0.5 lack all. So each word only sharpens an answer that is true without it.
 
 use std::collections::BTreeMap;
 
-use ogv_core::{EditId, FileId, Operation, limits};
+use ogv_core::{Contender, EditId, FileView, Operation, limits};
+use rustc_hash::FxHashSet;
 
-use crate::{Case, Decision, Draft};
+use crate::Draft;
+use crate::contest::{is_decision, lines_by};
+use crate::line::LineId;
 
 pub(crate) const TREATS_LABEL: &str = "ogv.treats";
 
-/// What a decision has done with a file, or with one held edit.
+/// What a decision has done with a held edit of which it has no line.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Treatment {
-    /// It has given a file the text that a person or a tool has made.
-    ByHand,
-    /// It has merged all that it settles in a file, perhaps into lines that nobody wrote.
-    Merged,
+    /// It does what the edit did: a removal, say, or words that it has merged into a line.
+    Taken,
     /// On a branch, it has kept another side than this edit, which writes no line.
     Dropped,
 }
@@ -22,14 +25,13 @@ pub enum Treatment {
 impl Treatment {
     fn word_for(self, id: EditId) -> String {
         let how = match self {
-            Self::ByHand => "hand",
-            Self::Merged => "merged",
+            Self::Taken => "taken",
             Self::Dropped => "dropped",
         };
         format!("{}:{}={how}", id.op.short(), id.index)
     }
 
-    /// Whether `decision` says this of an edit, or of the file that has this id.
+    /// Whether `decision` says this of an edit.
     pub fn is_said_by(self, decision: &Operation, id: EditId) -> bool {
         let word = self.word_for(id);
         decision.labels.get(TREATS_LABEL).is_some_and(|words| words.split(' ').any(|it| it == word))
@@ -52,17 +54,21 @@ impl Draft {
         self.treated.insert(id, how);
     }
 
-    pub(crate) fn note_decision(&mut self, case: &Case, decision: &Decision) {
-        for view in std::iter::once(case.view).chain(case.others) {
-            let (FileId(id), is_first) = (view.file, view.file == case.view.file);
-            match decision {
-                Decision::Merge(_) if is_first => self.note_treatment(id, Treatment::Merged),
-                Decision::File(_) if is_first => self.note_treatment(id, Treatment::ByHand),
-                Decision::Amend(file, _) if *file == view.file => self.note_treatment(id, Treatment::ByHand),
-                Decision::Files(files) if files.contains_key(&view.last_entry.path) => {
-                    self.note_treatment(id, Treatment::ByHand)
-                }
-                _ => {}
+    /// Notes those of the `taken` edits that only remove lines, or that a merge has made again with none of theirs `placed`.
+    pub(crate) fn note_taken(
+        &mut self,
+        view: &FileView,
+        taken: &[&Contender],
+        placed: &FxHashSet<LineId>,
+        is_merged: bool,
+    ) {
+        // A lost decision comes with its subjects, also those that it had left out.
+        let decisions = taken.iter().filter(|each| is_decision(view, each));
+        let subjects = FxHashSet::from_iter(decisions.flat_map(|each| &each.settles).map(|it| it.0));
+        for each in taken.iter().filter(|each| !subjects.contains(&each.source)) {
+            if lines_by(view, each).all(|line| is_merged && line.id().is_none_or(|id| !placed.contains(&id)))
+            {
+                self.note_treatment(view.source(each.source).edit, Treatment::Taken);
             }
         }
     }

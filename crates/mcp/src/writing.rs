@@ -372,7 +372,9 @@ async fn report(client: &Client, reader: &mut Reader, landed: &Landed) -> String
                 "Dropped. It was saved as {op}, and a decision has left it out of the tree.{details}"
             );
         }
-        Conclusion::MergedByHand => return format!("Merged by hand. It was saved as {op}.{details}"),
+        Conclusion::MergedByHand => {
+            return format!("Merged, perhaps by hand. It was saved as {op}.{details}");
+        }
         Conclusion::Applied if landed.conflicts.is_empty() => return format!("Landed {op}.{details}"),
         Conclusion::Applied => "",
         Conclusion::Held => "Held. ",

@@ -106,9 +106,9 @@ impl Snapshot {
                     Entry::Vacant(unknown) => unknown.insert(self.decision_in(by.op, &asked).await?),
                 };
                 let own = own | &[copy.op].into();
-                if decision.takes(file, edit, &own) || decision.makes_again(file, (edit, by), &own) {
+                if decision.takes(file, edit, &own) || decision.says_taken(copy) {
                     continue;
-                } else if !decision.is_by_hand(file, edit) {
+                } else if !decision.is_by_hand(file, (edit, by), &own) {
                     (outcome.why, outcome.merged_in) = (Some(Why::Dropped), None);
                 } else if outcome.why.is_none() {
                     outcome.why = Some(Why::MergedByHand);
@@ -182,7 +182,7 @@ impl Snapshot {
 }
 
 /// What an edit calls its file, if it says: `Some(None)` for a delete.
-fn name_of(edit: &Edit) -> Option<Option<&ogv_core::Entry>> {
+pub(crate) fn name_of(edit: &Edit) -> Option<Option<&ogv_core::Entry>> {
     if let Edit::Name { change: Some(change), .. } = edit { Some(change.entry.as_ref()) } else { None }
 }
 
@@ -210,29 +210,14 @@ impl Decision {
         self.made.get(&file).map_or(&[], Vec::as_slice)
     }
 
-    fn says(&self, how: Treatment, file: FileId) -> bool {
-        self.operations.iter().any(|it| how.is_said_by(&it.op, file.0))
+    /// Whether it says that it does an edit's work, although it quotes no line of that.
+    fn says_taken(&self, edit: EditId) -> bool {
+        self.operations.iter().any(|it| Treatment::Taken.is_said_by(&it.op, edit))
     }
 
-    /// Whether its edit `by`, which settles `edit`, does that edit's work without quoting a line of it.
-    fn makes_again(&self, file: FileId, (edit, by): (&Edit, EditId), own: &BTreeSet<OpId>) -> bool {
-        let settler = self.operations.iter().find(|it| it.id == by.op);
-        let settler = settler.and_then(|it| it.op.edits().get(by.index as usize));
-        if edit.hunks().is_empty() || settler.is_none_or(|it| it.hunks().is_empty()) {
-            return false;
-        }
-        // It has not taken a removal if it has taken another's lines.
-        let here = self.edits_in(file);
-        let others = here.iter().flat_map(Edit::settles).map(|it| it.op).filter(|op| !own.contains(op));
-        let others = BTreeSet::from_iter(others);
-        self.says(Treatment::Merged, file)
-            || edit.pieces().next().is_none()
-                && !self.is_by_hand(file, edit)
-                && here.iter().all(|made| quoted(made).is_disjoint(&others))
-    }
-
-    /// Whether it has changes of its own where `edit` could have gone. Nobody can tell whether those stand for that edit.
-    fn is_by_hand(&self, file: FileId, edit: &Edit) -> bool {
+    /// Whether it has changes of its own where `edit` could have gone, which its edit `by` settles. Nobody can tell whether
+    /// those stand for that edit.
+    fn is_by_hand(&self, file: FileId, (edit, by): (&Edit, EditId), own: &BTreeSet<OpId>) -> bool {
         let created = self.created.iter().flat_map(|file| self.edits_in(*file).first());
         let mut here = self.edits_in(file).iter().chain(created);
         match edit {
@@ -240,8 +225,14 @@ impl Decision {
             // Its lines may go to the file that has its path.
             Edit::Create { .. } => self.made.values().flatten().any(writes_anew),
             Edit::Content { .. } => {
-                let may_remove = edit.pieces().next().is_none() && self.says(Treatment::ByHand, file);
-                here.any(|made| writes_anew(made) || may_remove && !made.hunks().is_empty())
+                let settler = self.operations.iter().find(|it| it.id == by.op);
+                let settler = settler.and_then(|it| it.op.edits().get(by.index as usize));
+                // A change that settles only the edits of others is what it has kept of those.
+                let is_for_it = |made: &Edit| {
+                    settler == Some(made) || made.settles().iter().all(|it| own.contains(&it.op))
+                };
+                let removes = edit.pieces().next().is_none();
+                here.any(|made| writes_anew(made) || removes && !made.hunks().is_empty() && is_for_it(made))
             }
         }
     }

@@ -215,9 +215,10 @@ impl Outcome {
     /// Why it is out of the tree, in words that follow its path.
     pub fn reason(&self) -> Option<String> {
         match (self.why?, self.merged_in) {
-            (Why::MergedByHand, Some(op)) => {
-                Some(format!("merged by hand in {}, so read the file to see what is left of it", op.short()))
-            }
+            (Why::MergedByHand, Some(op)) => Some(format!(
+                "merged in {}, perhaps by hand, so read the file to see what is left of it",
+                op.short()
+            )),
             (why, _) => Some(why.words().into()),
         }
     }

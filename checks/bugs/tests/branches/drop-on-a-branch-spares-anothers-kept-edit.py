@@ -1,7 +1,7 @@
 """On a branch, Bob changes `a` and `b`, and is held in `a`. Cy makes the same fix in `b`, and Ada keeps Cy's side there.
 She then drops Bob's held edit of `a`.
 Wrong: the fix goes from `b`. Cy's edit was kept, and is now neither in the tree nor in a conflict.
-Right: it stays. "No text is lost" (conflicts.md). CONTROL=1: Cy's fix has other words."""
+Right: it stays, also if the drop is refused and she gives the file instead. "No text is lost" (conflicts.md). CONTROL=1: Cy's fix has other words."""
 
 from desk import *
 
@@ -17,5 +17,9 @@ cy.latest()
 need(cy.land(stale.write(fix), message="Fix").held, "Cy's edit is not held")
 hers.latest()
 need(hers.decide(hers.conflicts("b")[0], keep="cy").saved, "Cy's edit is not kept")
-dropped = hers.decide(hers.conflicts("a")[0], drop=True).dropped
+try:
+    dropped = hers.decide(hers.conflicts("a")[0], drop=True).dropped
+except ogv.Error as error:
+    need(error.code == "ambiguous", error)
+    dropped = hers.decide(hers.conflicts("a")[0], content="ada\n").dropped
 verdict(tree(hers)["b"] == fix or hers.conflicts("b"), tree(hers), dropped)

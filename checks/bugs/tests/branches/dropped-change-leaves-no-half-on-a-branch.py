@@ -1,6 +1,6 @@
 """On a branch, Bob's change to several files is held, and Ada decides against it in various ways.
 Wrong: some of it stays, and nothing says so. Right: all of it goes, and comes back if the decision is undone. Where later
-work builds on it, the decision is refused. In a conflict with main, the result names what stays."""
+work builds on it, or the conflict is with main, the decision is refused."""
 
 from desk import *
 
@@ -50,6 +50,9 @@ hers.conflicts() and hers.decide(hers.conflicts()[0], content="ada\n")
 got["way out"] = tree(hers, "built") == held and not hers.conflicts()
 
 hers, before, landed = scene("rebase", on_main=True)
-left = hers.decide(hers.conflicts()[0], drop=True).left
-got["left"] = {it.path for it in left} == {f"rebase/{it}" for it in [*"bcd", "new"]}
+held = tree(hers, "rebase")
+try:
+    got["main"] = not hers.decide(hers.conflicts()[0], drop=True).saved
+except ogv.Error as error:
+    got["main"] = error.code == "ambiguous" and tree(hers, "rebase") == held
 verdict(all(got.values()), got)

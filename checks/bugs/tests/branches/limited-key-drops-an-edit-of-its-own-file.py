@@ -1,6 +1,6 @@
 """On a branch, Bob's change to `docs/a` and `src/b` is held in `docs/a`. The scribe, who may only write `docs`, keeps its own side.
-Wrong: that is refused, as the key "may not change src/b", which the conflict does not name.
-Right: its side is kept, and the result lists what it had to leave. CONTROL=1: Bob changes only `docs/a`."""
+Wrong: it cannot decide its own file, as the key "may not change src/b". Or half of Bob's change stays, unasked.
+Right: the refusal names the rest, and the scribe keeps its side by giving the file. CONTROL=1: Bob changes only `docs/a`."""
 
 from desk import *
 
@@ -17,5 +17,9 @@ scribe.latest()
 try:
     scribe.decide(scribe.conflicts()[0], keep="scribe")
 except ogv.Error as error:
-    verdict(False, error)
+    if CONTROL or error.code != "ambiguous" or "src/b" not in str(error):
+        verdict(False, error)
+    scribe.decide(scribe.conflicts()[0], content="scribe\n")
+else:
+    CONTROL or verdict(False, "half of the change stays")
 verdict(not scribe.conflicts() and tree(scribe)["docs/a"] == "scribe\n")

@@ -17,7 +17,7 @@ for name, path in ("main", "f"), ("work", "g"):
     merge = his.decide(his.conflicts()[0], content="both\n").op
     hers.latest()
     outcome = hers.wait(landed, timeout=60)
-    got[name] = outcome.held and f"merged by hand in {merge[:8]}" in (outcome.files[0].reason or "")
+    got[name] = outcome.held and f"merged in {merge[:8]}" in (outcome.files[0].reason or "")
     if name == "main":
         got["http"] = web("outcome", id=landed.op, after=bob.token)[1]["files"][0].get("merged_in") == merge
         got["mcp"] = "merged" in mcp("wait", seconds=5)

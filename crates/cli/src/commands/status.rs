@@ -219,7 +219,9 @@ pub fn write_removals(out: &mut Out, removed: &[Setback]) -> Result<()> {
             }
             Taken::MergedByHand => (
                 "merged   ",
-                format!("your {op} was merged by hand in the decision{by}, so see what is left of it"),
+                format!(
+                    "your {op} was merged in the decision{by}, perhaps by hand, so see what is left of it"
+                ),
             ),
             Taken::Undone => ("undone   ", format!("the undo{by} took back your {op}")),
         };

@@ -188,6 +188,25 @@ impl Sides {
         ids(&lines(self.ours.as_ref())).any(|id| now.contains(&id) && !base.contains(&id))
     }
 
+    /// Whether the file has all that the change does: its very lines, or the same text in the same places.
+    pub fn is_done_in(&self, now: &FileView) -> bool {
+        if self.changes_name() && entry(self.ours.as_ref()) != now.entry.as_ref() {
+            return false;
+        }
+        let [base, ours, theirs] = [self.base.as_ref(), self.ours.as_ref(), Some(now)].map(lines);
+        let [had, wanted, has] = [&base, &ours, &theirs].map(|it| id_set(it));
+        let has_lines = wanted.difference(&had).next().is_some()
+            && wanted.difference(&had).all(|id| has.contains(id))
+            && had.difference(&wanted).all(|id| !has.contains(id));
+        let is_same = |[_, own, at]: [std::ops::Range<usize>; 3]| {
+            let (own, at) =
+                (ours.iter().take(own.end).skip(own.start), theirs.iter().take(at.end).skip(at.start));
+            own.map(|it| (&it.text, it.blob)).eq(at.map(|it| (&it.text, it.blob)))
+        };
+        !self.changes_lines()
+            || now.entry.is_some() && (has_lines || self.stretches(Some(now)).into_iter().all(is_same))
+    }
+
     /// Names the texts that do not add up once the change is made again in the file as it is `now`.
     pub fn lookalikes(&self, now: &FileView, grain: Grain) -> Vec<Left> {
         let all = [self.base.as_ref(), self.ours.as_ref(), Some(now)].map(lines);

@@ -65,6 +65,13 @@ impl Client {
             return Ok(());
         }
         plan.covers.push(covered);
+        // An earlier decision of the plan has dropped the same change, in all of its files.
+        let settled = BTreeSet::from_iter(plan.draft.edits().flat_map(Edit::settles));
+        let is_settled =
+            !contest.stuck.is_empty() && contest.file.stuck.iter().all(|it| settled.contains(it));
+        if matches!(choice, Choice::Drop) && is_settled {
+            return Ok(());
+        }
         if seen.sight < Sight::File {
             contest.refuse_stale_merge(&choice)?;
         }
@@ -76,7 +83,8 @@ impl Client {
             }
         };
         let (heir, dropped) = (contest.heir().await?, contest.dropped_by(&choice, kept));
-        contest.note_choice(&choice, &dropped, &mut draft);
+        let is_merged = matches!(choice, Choice::Merge(_));
+        let is_from_sides = is_merged || matches!(choice, Choice::Keep(_) | Choice::All);
         match contest.stuck.is_empty() {
             true => decide_path(&contest, &latest, choice, &mut draft).await,
             false => decide_stuck(&contest, choice, (kept, keeping), heir.as_ref(), &mut draft).await,
@@ -85,6 +93,9 @@ impl Client {
             (Code::Ambiguous, None) => error.with_hint("keep one side, or give the merged file"),
             _ => error,
         })?;
+        if is_from_sides {
+            contest.note_treatments(is_merged, &dropped, &mut draft);
+        }
         if seen.sight == Sight::Outline {
             contest.refuse_unseen_lines(seen, &draft)?;
         }

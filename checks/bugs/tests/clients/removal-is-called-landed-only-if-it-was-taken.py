@@ -1,8 +1,9 @@
 """Bob's removal of a line is held, on main and on a branch. Ada merges by hand, and only removes another line. Her decision
-has no `ogv.treats`, as those of 0.5 have none: her own labels leave no room. And a bot merges an edit of Bob's by words.
+has no `ogv.treats`, as those of 0.5 have none: her own labels leave no room. She then keeps all of a line that he removes.
+And a bot merges an edit of Bob's by words.
 
 Wrong: Bob is told that his removal has landed, or that the bot's merge was by hand.
-Right: he is sent to the file, and what the bot has merged has landed."""
+Right: it is not called landed, and what the bot has merged has landed."""
 
 from desk import *
 
@@ -22,6 +23,11 @@ for name in "main", "work":
     his.latest()
     outcome = his.wait(landed, timeout=60)
     got[name] = outcome.held and outcome.files[0].merged_in == merge
+    file = his.read(name)
+    hers.latest(), hers.land(hers.read(name).replace("ada", "again"), message="Hers")
+    landed = his.land(file.replace("ada\n", ""), message="His")
+    hers.latest(), hers.decide(hers.conflicts()[0], keep_all=True), his.latest()
+    got[f"all on {name}"] = his.wait(landed, timeout=60).held and "again" in his.read(name).text
 
 file = bob.read("words")
 ada.land(ada.read("words").replace("one", "1"), message="Hers")

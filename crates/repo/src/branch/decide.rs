@@ -83,19 +83,15 @@ impl Client {
             }
         };
         let (heir, dropped) = (contest.heir().await?, contest.dropped_by(&choice, kept));
-        let is_merged = matches!(choice, Choice::Merge(_));
-        let is_from_sides = is_merged || matches!(choice, Choice::Keep(_) | Choice::All);
         match contest.stuck.is_empty() {
-            true => decide_path(&contest, &latest, choice, &mut draft).await,
-            false => decide_stuck(&contest, choice, (kept, keeping), heir.as_ref(), &mut draft).await,
+            true => decide_path(&contest, &latest, choice.clone(), &mut draft).await,
+            false => decide_stuck(&contest, choice.clone(), (kept, keeping), heir.as_ref(), &mut draft).await,
         }
         .map_err(|error| match (error.code, &error.hint) {
             (Code::Ambiguous, None) => error.with_hint("keep one side, or give the merged file"),
             _ => error,
         })?;
-        if is_from_sides {
-            contest.note_treatments(is_merged, &dropped, &mut draft);
-        }
+        contest.note_treatments(&choice, &dropped, &mut draft);
         if seen.sight == Sight::Outline {
             contest.refuse_unseen_lines(seen, &draft)?;
         }

@@ -96,12 +96,21 @@ impl Contest {
         self.file.stuck.iter().rev().copied().filter(|it| !spared.contains(it)).collect()
     }
 
-    /// Has a decision that ogv has made from the sides say what its edits do not show.
-    pub(super) fn note_treatments(&self, is_merged: bool, dropped: &[EditId], draft: &mut Draft) {
+    /// Has a decision say what its edits do not show.
+    pub(super) fn note_treatments(&self, choice: &Choice, dropped: &[EditId], draft: &mut Draft) {
         let credits = draft.edits().flat_map(|it| &it.terms().credits);
         let credited = BTreeSet::from_iter(credits.map(|it| it.lines.edit));
+        let changes_lines = draft.edits().any(|it| !it.hunks().is_empty());
         for held in Vec::from_iter(draft.edits().flat_map(Edit::settles).filter_map(|it| self.at.edit(*it))) {
-            if held.edit.pieces().next().is_none() || is_merged && !credited.contains(&held.id) {
+            let writes = held.edit.pieces().next().is_some();
+            let is_noted = match choice {
+                Choice::Keep(_) => !writes,
+                // It removes nothing that a rival has changed.
+                Choice::All => !writes && changes_lines && !held.edit.hunks().is_empty(),
+                Choice::Merge(_) => !credited.contains(&held.id),
+                _ => false,
+            };
+            if is_noted {
                 let how = if dropped.contains(&held.id) { Treatment::Dropped } else { Treatment::Taken };
                 draft.note_treatment(held.id, how);
             }

@@ -91,6 +91,9 @@ impl Draft {
                 require_whole(view)?;
                 self.unite(rival, &view.last_entry, view, &lines_of(view, &view.lines), decision)?;
                 self.file(view).name(view, None, &[])?;
+                if only_file(rival, decision)?.is_some() {
+                    self.note_treatment(view.file.0, crate::Treatment::Merged);
+                }
             }
         }
         // The kept file's name is written again, so that the opposite decision contends with this one.

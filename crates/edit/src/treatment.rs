@@ -1,6 +1,6 @@
 //! The label by which a decision says what its edits do not show. It is read only to tell authors of their work.
 //!
-//! A decision may lack a word, as those of 0.5 lack all. So each word only sharpens an answer that is true without it.
+//! A decision may lack a word, as those of 0.5 lack all. So what is said of a held edit must be true without one.
 
 use std::collections::BTreeMap;
 
@@ -13,13 +13,15 @@ use crate::line::LineId;
 
 pub(crate) const TREATS_LABEL: &str = "ogv.treats";
 
-/// What a decision has done with a held edit of which it has no line.
+/// What a decision has done with a held edit or a file, where its lines do not tell.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Treatment {
     /// It does what the edit did: a removal, say, or words that it has merged into a line.
     Taken,
     /// On a branch, it has kept another side than this edit, which writes no line.
     Dropped,
+    /// It has joined the file that has this id to another at its path, by hand.
+    Merged,
 }
 
 impl Treatment {
@@ -27,6 +29,7 @@ impl Treatment {
         let how = match self {
             Self::Taken => "taken",
             Self::Dropped => "dropped",
+            Self::Merged => "merged",
         };
         format!("{}:{}={how}", id.op.short(), id.index)
     }

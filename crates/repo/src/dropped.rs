@@ -31,6 +31,13 @@ pub(crate) fn deleted_by(Outcome { fate, view, .. }: &Outcome, own: &BTreeSet<Op
     (*fate == Standing::Applied && view.entry.is_none() && !own.contains(&op)).then_some(op)
 }
 
+/// Whether a decision has joined `file` to another by hand, with no line of the operations `own`.
+pub(crate) fn joins_without(decision: &Signed, file: FileId, own: &BTreeSet<OpId>) -> bool {
+    Treatment::Merged.is_said_by(&decision.op, file.0)
+        && !own.contains(&decision.id)
+        && decision.op.body.written().iter().all(|it| quoted(it).is_disjoint(own))
+}
+
 struct Decision {
     id: OpId,
     operations: Vec<Signed>,
@@ -61,11 +68,12 @@ impl Snapshot {
     pub(crate) async fn note_ousted(&self, files: &mut [Outcome], own: &BTreeSet<OpId>) -> Result<()> {
         let deletes = self.by_id(files.iter().filter_map(|file| deleted_by(file, own)).collect()).await?;
         for file in files {
-            if deleted_by(file, own)
-                .and_then(|op| deletes.get(&op))
-                .is_some_and(|it| it.op.ousts(file.view.file))
-            {
+            let Some(delete) = deleted_by(file, own).and_then(|op| deletes.get(&op)) else { continue };
+            if delete.op.ousts(file.view.file) {
                 (file.fate, file.why) = (Standing::Settled, Some(Why::Dropped));
+            } else if joins_without(delete, file.view.file, own) {
+                (file.fate, file.why, file.merged_in) =
+                    (Standing::Settled, Some(Why::MergedByHand), Some(delete.id));
             }
         }
         Ok(())

@@ -98,6 +98,10 @@ impl Contest {
 
     /// Has a decision say what its edits do not show.
     pub(super) fn note_treatments(&self, choice: &Choice, dropped: &[EditId], draft: &mut Draft) {
+        let is_by_hand = !matches!(choice, Choice::Keep(_) | Choice::Drop | Choice::All | Choice::Merge(_));
+        if is_by_hand && self.stuck.is_empty() {
+            draft.note_treatment(self.id.0, Treatment::Merged);
+        }
         let credits = draft.edits().flat_map(|it| &it.terms().credits);
         let credited = BTreeSet::from_iter(credits.map(|it| it.lines.edit));
         let changes_lines = draft.edits().any(|it| !it.hunks().is_empty());

@@ -176,7 +176,8 @@ fn two_new_files_at_one_path_are_decided() {
     {
         let (_cluster, ann, bob) = story(&[("f", "a")]);
         bob.put("new", "fir").land();
-        ann.put("new", "oak").put("f", "b").land_on("x");
+        ann.put("new", "oak").land_on("x");
+        ann.put("f", "b").land_on("x");
         ann.ok(&["sync"]);
         assert_eq!(ann.words("new"), "oak");
         ann.decide_first(how);

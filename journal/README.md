@@ -22,6 +22,7 @@ These replace what the pages below say on the same subjects.
 
 | Page | About |
 |---|---|
+| [The time of a build](time-of-a-build.md) | What boxing and link-time optimisation cost and gain, and the small build |
 | [The time of CI](time-of-ci.md) | Which cores were idle, and what now runs side by side |
 | [Nodes drive claims, and a witness publishes](witnesses.md) | How nodes land a change, so that no fault takes it back |
 | [A change in doubt](a-change-in-doubt.md) | What the rest of a cluster does when a change's driver and a witness fail together |

@@ -40,9 +40,11 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A tracked `.env` that moves with its directory](a-tracked-secret-that-moves.md)
 - [A visit to a tag keeps unlanded edits](a-visit-to-a-tag-keeps-edits.md)
 - [A whole `.yours` file](a-whole-yours-file.md)
+- [A working copy in a sandbox is not what it seems](a-working-copy-in-a-sandbox.md)
 - [A write through a mapping](a-write-through-a-mapping.md)
 - [A command acts only on the version that its caller saw](acting-only-on-what-was-seen.md)
 - [An author hears of work that is dropped, undone or deleted](an-author-hears-of-lost-work.md)
+- [An older version of a file comes back, and a land reverts a colleague](an-older-version-comes-back.md)
 - [Another user's open file](another-users-open-file.md)
 - [Backups of ignored files](backups-of-ignored-files.md)
 - [Changing a new file that has been decided](changing-a-decided-new-file.md)
@@ -130,6 +132,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A held commit is made on the lines that Git's earlier ones wrote](a-commit-is-made-on-gits-own-lines.md)
 - [A commit on top of a held one](a-commit-on-a-held-commit.md)
 - [A follow-up move is no rival of Git's](a-follow-up-move-is-no-rival.md)
+- [A guess at a squash only holds](a-guess-at-a-squash-only-holds.md)
 - [A held commit does not redo a dropped one beside it](a-held-commit-redoes-no-dropped-one.md)
 - [A killed export's lock](a-killed-exports-lock.md)
 - [A killed import leaves no file in a moved directory](a-killed-import-leaves-no-strays.md)
@@ -272,6 +275,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A merge tells equal lines apart](a-merge-tells-equal-lines-apart.md)
 - [A merge tool gets each held edit once](a-merge-tool-gets-each-edit-once.md)
 - [A merged file keeps work that its author never saw](a-merged-file-keeps-unseen-work.md)
+- [A removal just below a change was shown a line too low](a-removal-just-below-a-change.md)
 - [A replace beside a splice keeps the order](a-replace-beside-a-splice-keeps-the-order.md)
 - [A typed merge looks in the contested file](a-replace-looks-in-the-contested-file.md)
 - [A second kept change finds the file that the first made](a-second-kept-change-finds-the-new-file.md)
@@ -310,6 +314,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An entry that is signed after its rule was read lands](entry-signed-after-its-rule-was-read-lands.md)
 - [An entry lands below a last line that two regions have ended](entry-stays-above-a-last-line-that-two-have-ended.md)
 - [A held delete spares others' lines in a file that has been kept](held-delete-spares-lines-of-a-kept-file.md)
+- [A keep after an undone decision has wider sides](keep-after-an-undone-decision-has-wider-sides.md)
 - [Keeping all adds no final newline](keep-all-adds-no-final-newline.md)
 - [Keeping all doubles no first line after a byte-order mark](keep-all-doubles-no-first-line-after-a-bom.md)
 - [Keep-all leaves out a line that its author deleted](keep-all-leaves-a-deleted-line-out.md)
@@ -317,6 +322,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Keeping all omits a replaced line that was held again](keep-all-omits-a-replaced-line-that-was-held-again.md)
 - [Keeping all spares lines that an earlier decision kept](keep-all-spares-lines-that-an-earlier-decision-kept.md)
 - [Keep-all takes a held move of many files](keep-all-takes-a-wide-move.md)
+- [A keep doubles a moved line that it puts back](keep-doubles-a-moved-line-that-it-puts-back.md)
 - [A keep doubles a line that a rival keep had moved](keep-doubles-no-line-that-a-rival-keep-had-moved.md)
 - [Keep in a list brings back no undone entry](keep-in-a-list-brings-back-no-undone-entry.md)
 - [A keep loses no line that was moved from another file](keep-loses-no-line-moved-from-another-file.md)
@@ -658,6 +664,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 
 ### Keys
 
+- [A key file that was saved another way landed](a-key-file-saved-another-way.md)
 - [An agent cannot take a colleague's name](agent-cannot-take-a-colleagues-name.md)
 - [A branch's test cannot sign as its queue](branchs-test-cannot-sign-as-its-queue.md)
 - [A change applies once across a renewal](change-applies-once-across-a-renewal.md)
@@ -721,6 +728,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 ### Backups
 
 - [A kept file follows a move after an import of a backup](a-kept-file-follows-a-move-after-an-import.md)
+- [A node acknowledged writes to files that had no name](a-sync-counts-only-under-its-name.md)
 - [Accepting a loss spares packs that have turned up](accept-loss-spares-found-packs.md)
 - [Accepting a loss spares later sound work](accept-loss-spares-later-sound-work.md)
 - [Adding nodes keeps the settings of the others](add-keeps-the-data-setting.md)
@@ -737,6 +745,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A damaged pack does not stop the start](damaged-pack-does-not-stop-the-start.md)
 - [The directory works after snapshots](directory-works-after-snapshots.md)
 - [An empty disk starts after accepted damage](empty-disk-starts-after-accepted-damage.md)
+- [Seats that started before their volumes were a new cluster](empty-disks-are-no-new-cluster.md)
 - [An export after a loss keeps work that Git has merged](export-after-a-loss-keeps-work-that-git-has-merged.md)
 - [An export after a loss takes no work out of Git](export-after-a-loss-takes-no-work-out-of-git.md)
 - [An export at a leaf spares the backup](export-at-a-leaf-spares-the-backup.md)
@@ -1029,6 +1038,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 
 ### Branches and review
 
+- [A branch at a tag of main was read as main](a-named-branch-is-read-at-a-tag.md)
 - [An act that waits out a partition names the state after it](act-that-waits-out-a-cut.md)
 - [Another key joins no stranger's branch](another-key-joins-no-strangers-branch.md)
 - [An approval does not follow a move into a protected path](approval-does-not-follow-a-move-into-a-protected-path.md)
@@ -1214,6 +1224,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A listed contender can be kept by its id](a-listed-contender-can-be-kept.md)
 - [The log of a directory at a tag stays as it is](a-log-at-a-tag-stays.md)
 - [A name is found in any case beside a pattern](a-name-beside-a-pattern.md)
+- [One node's partial view was given as final](a-partial-view-is-not-final.md)
 - [A quiet HTTP watch gives the token of its last look](a-quiet-watch-gives-a-new-token.md)
 - [A retry does not show as new](a-retry-is-not-new.md)
 - [A time names no later work](a-time-has-no-later-work.md)

@@ -19,6 +19,7 @@ We first meant to change only the first and the third. The second was found by r
 A merge with just one parent's tree is also held, in each file where only another parent had people's work. A merge that resolves a clash by hand is believed, as someone has looked at it.
 
 **Cost.** After a squash with no token in its message, Git's next change to those lines is held. In `random-squashes-bring-back-nothing.py` that is 4 of the 120 files.
+Over 20 rounds of export and squash, in which 30% of Git's edits went to people's lines, 14 of Git's 60 commits were held, against none in 0.5. With the token, or a merge after the squash, none was.
 A fix that both sides made, and that people have since improved, is now a conflict too, as in Git.
 
 **Tests.** In [`checks/bugs/tests/git`](../../checks/bugs/tests/git): `commit-that-is-like-*`, `gits-revert-spares-*`, `squash-without-its-branch-*` and `merge-that-keeps-one-side-erases-no-work.py`.

@@ -20,9 +20,10 @@ use crate::line_set::LineSet;
 use crate::merge::{merge_identified, overlay};
 use crate::newcomers::inserted;
 use crate::pool::Pool;
-use crate::reorder::other_halves;
+use crate::reorder::{brings_back_removed, other_halves};
 use crate::retyped::use_later_lines;
 use crate::rewrite::Rewrite;
+use crate::scaffold::is_on_scaffold;
 use crate::standing::Present;
 use crate::swaps::Doubts;
 use crate::version::{Version, versions_of, versions_to_merge};
@@ -49,6 +50,8 @@ pub(crate) struct Blend<'a> {
     unseen_entries: FxHashSet<LineId>,
     /// The lines that have come since between two neighbours of a rival's side, in place of none.
     pub newcomers: FxHashSet<LineId>,
+    /// Whether the kept side [is built on a scaffold](is_on_scaffold).
+    is_on_scaffold: bool,
 }
 
 impl<'a> Blend<'a> {
@@ -71,6 +74,7 @@ impl<'a> Blend<'a> {
             entries_gaps: OnceCell::new(),
             unseen_entries: FxHashSet::default(),
             newcomers: FxHashSet::default(),
+            is_on_scaffold: false,
             settled: edits.map(|each| view.source(each.source).edit).collect(),
         }
     }
@@ -87,6 +91,7 @@ impl<'a> Blend<'a> {
     ) -> Result<()> {
         let mut versions = open_versions(self.view, taken, carried)?;
         draft.use_twins(&mut versions, &self.rewrite.standing, |_| true);
+        self.is_on_scaffold = taken.iter().any(|it| is_on_scaffold(self.view, it));
         if let [only] = carried {
             self.unseen_entries.extend(sides(only).iter().flat_map(|side| entries_within(self.view, side)));
         }
@@ -153,6 +158,8 @@ impl<'a> Blend<'a> {
         for rival in rivals {
             let mut own = other_halves(&self.rewrite, versions, rival)?;
             own.retain(|half| !halves.iter().any(|it| it.touches(half)));
+            // Its base may have that line from an earlier place than the rival found it in.
+            own.retain(|half| !self.is_on_scaffold || !brings_back_removed(half, versions));
             was_unfinished |= own.iter().any(|it| it.at.end == self.view.total_lines)
                 && sides(rival).last().is_some_and(|side| !side.base.text.ends_with(b"\n"));
             halves.extend(own);
@@ -178,8 +185,10 @@ impl<'a> Blend<'a> {
         for version in &versions {
             ids(self.rewrite.now(&version.at)?).for_each(|id| self.present.remove(&id));
         }
-        let mut theirs = Vec::from_iter(rivals.iter().flat_map(|rival| sides(rival)));
-        theirs.sort_by_key(|side| side.at.start);
+        let mut theirs = Vec::from_iter(
+            rivals.iter().flat_map(|&rival| sides(rival).iter().map(move |side| (side, rival))),
+        );
+        theirs.sort_by_key(|(side, _)| side.at.start);
         let kept = FxHashSet::from_iter(versions.iter().flat_map(|it| ids(&it.lines)));
         let going = &FxHashSet::from_iter(versions.iter().flat_map(|it| ids(&it.base))) - &kept;
         let restored = self.only_restored(rivals);
@@ -187,9 +196,10 @@ impl<'a> Blend<'a> {
         for group in versions.chunk_by(overlaps) {
             let (first, end) = (&group[0], group.iter().map(|version| version.at.end).max().unwrap_or(0));
             let at = first.at.start..end;
-            let within = theirs[theirs.partition_point(|it| it.at.start < at.start)..].iter().copied();
-            let within =
-                within.take_while(|it| it.at.start <= first.at.end).filter(|it| it.at.end <= first.at.end);
+            let within = theirs[theirs.partition_point(|it| it.0.at.start < at.start)..].iter().copied();
+            let within = within
+                .take_while(|it| it.0.at.start <= first.at.end)
+                .filter(|it| it.0.at.end <= first.at.end);
             let mut lines = self.in_place_of(first, &Vec::from_iter(within), &restored)?;
             lines.extend_from_slice(self.rewrite.now(&(first.at.end..end))?);
             // A decision or an undo may have put one of its lines somewhere else by now, or one that it removes.
@@ -225,13 +235,13 @@ impl<'a> Blend<'a> {
     fn in_place_of(
         &mut self,
         version: &Version<'a>,
-        rivals: &[&'a Side],
+        rivals: &[(&'a Side, &Contender)],
         restored: &FxHashSet<LineId>,
     ) -> Result<Vec<Line<'a>>> {
         let (Version { at, base, lines, .. }, now) = (version, self.rewrite.now(&version.at)?);
         if rivals.is_empty()
             || is_opaque(&self.view.lines)
-            || rivals.iter().any(|rival| is_opaque(&rival.lines))
+            || rivals.iter().any(|(side, _)| is_opaque(&side.lines))
             || lines.iter().any(|line| line.blob.is_some() || crate::is_binary(&line.text))
         {
             return Ok(lines.clone());
@@ -239,7 +249,7 @@ impl<'a> Blend<'a> {
         let [old, standing, own] = [base, now, lines].map(id_set);
         let (mut live, mut going, mut returning) = (Vec::new(), &old - &own, FxHashSet::default());
         let mut decided = None;
-        for mut rival in rivals.iter().map(|side| Version::of(self.view, side)) {
+        for (mut rival, edit) in rivals.iter().map(|(side, edit)| (Version::of(self.view, side), edit)) {
             rival
                 .lines
                 .retain(|line| line.id().is_none_or(|id| old.contains(&id) || !restored.contains(&id)));
@@ -256,7 +266,9 @@ impl<'a> Blend<'a> {
                 && ids(there).any(|id| old.contains(&id) && shows(id));
             // What becomes of an entry that the kept side never saw is no part of the contest.
             let is_taken_back = rival.is_taken_back(ids(there).chain(&removed & &self.unseen_entries));
-            if !is_overruled && added.is_disjoint(&old) && !is_taken_back {
+            // A scaffold's base has the lines that its rival has only moved or restored, and that has decided nothing.
+            let is_unseen = added.is_disjoint(&old) || self.is_on_scaffold && edit.settles.is_empty();
+            if !is_overruled && is_unseen && !is_taken_back {
                 going.extend(&added - &own);
                 returning.extend(removed);
                 live.push(rival);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use ogv_core::{Contender, EditId, Result};
+use ogv_core::{Contender, EditId, Result, split_lines};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::contest::sides;
@@ -11,6 +11,7 @@ use crate::count::counted;
 use crate::line::{Line, LineId, id_set, ids, is_worded, line_ids};
 use crate::line_set::LineSet;
 use crate::rewrite::Rewrite;
+use crate::scaffold::is_on_scaffold;
 use crate::{Change, Draft, diff};
 
 /// For some edits, the texts of the lines that each has put between others, in place of none.
@@ -86,10 +87,16 @@ impl Draft {
         let (view, all) = (rewrite.view, contenders.iter().flat_map(|it| sides(it)));
         let shown =
             LineSet::from_iter(all.flat_map(|it| line_ids(view, &it.base).chain(line_ids(view, &it.lines))));
+        // A scaffold's rival need not be the one who has moved a line of its base.
+        let bases =
+            contenders.iter().filter(|it| !it.in_tree && is_on_scaffold(view, it)).flat_map(|it| sides(it));
+        let known = bases.flat_map(|it| split_lines(&it.base.text)).map(counted).filter(|it| is_worded(it));
+        let known = FxHashSet::from_iter(known);
         let new_in = |run: &[Line]| {
             let texts = run[0].id().and_then(|id| self.inserted.get(&id.0));
             let is_inserted = texts.is_some_and(|it| run.iter().all(|line| it.contains(&line.text[..])));
-            ids(run).filter(|id| !shown.contains(id) && (is_inserted || between.contains(id))).collect()
+            let unknown = run.iter().filter(|line| !known.contains(counted(&line.text))).filter_map(Line::id);
+            unknown.filter(|id| !shown.contains(id) && (is_inserted || between.contains(id))).collect()
         };
         let (balance, mut spared) = (Balance::of(rewrite.balance()), Vec::new());
         for (at, _) in rewrite.changes() {

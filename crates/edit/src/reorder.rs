@@ -60,6 +60,12 @@ pub(crate) fn other_halves<'a>(
     others.iter().filter(is_half).map(|side| Ok(taken_back(side, rewrite.now(&side.at)?))).collect()
 }
 
+/// Whether one of the [`other_halves`] brings back a text that the `kept` side removes.
+pub(crate) fn brings_back_removed(half: &Version, kept: &[Version]) -> bool {
+    let ([back, _], [added, removed]) = (changed_texts([half]), changed_texts(kept));
+    back.worded().any(|text| removed.count(text) > added.count(text))
+}
+
 /// What stands in a side's stretch `now`, without the lines that it added and with those that it removed. All that
 /// others have done there since stays.
 fn taken_back<'a>(side: &Version<'a>, now: &[Line<'a>]) -> Version<'a> {

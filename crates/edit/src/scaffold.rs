@@ -5,7 +5,7 @@
 //! applied edit, and so is a decision that needs no other. Reduction puts the hunks of such an edit in a side's base,
 //! and sets whatever is built on it against the edit that it settles.
 
-use ogv_core::{Edit, EditId, Result, split_lines};
+use ogv_core::{Contender, Edit, EditId, FileView, Result, split_lines};
 
 use crate::line::{Line, join};
 use crate::merge::overlay;
@@ -13,6 +13,11 @@ use crate::{About, Draft, Sealed, Signer};
 
 /// Marks a scaffold, so that a log can leave it out.
 pub const SCAFFOLD_LABEL: &str = "ogv.scaffold";
+
+/// An import builds on no other edit that is out of the tree.
+pub(crate) fn is_on_scaffold(view: &FileView, held: &Contender) -> bool {
+    view.source(held.source).vouched.is_some() && !held.builds_on.is_empty()
+}
 
 impl Draft {
     /// Signs its change to one file's lines as a scaffold, whose conflict will have `rival` in the tree. `None` if the

@@ -2,9 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use ogv_core::api::Target;
-use ogv_core::{Edit, EditId, Result, Wanted, split_lines};
-use ogv_edit::{Arrivals, Decision, Draft, Exchange, Sign, later_movers, later_writers, texts_taken_over};
+use ogv_core::{Contender, Edit, EditId, Result, Wanted, split_lines};
+use ogv_edit::{
+    Arrivals, Decision, Draft, Exchange, SCAFFOLD_LABEL, Sign, later_movers, later_writers, texts_taken_over,
+};
 
 use crate::Snapshot;
 use crate::decide::contenders;
@@ -35,9 +38,18 @@ impl Snapshot {
             writers.iter().filter_map(|it| Some((*it, edit_of(it)?))).unzip();
         let (traced, mut by_op) =
             (Box::pin(tracer.hunks_of_each(&written)).await?, BTreeMap::<_, Vec<_>>::new());
+        let scaffold = match later.is_empty() {
+            true => Vec::new(),
+            false => Box::pin(self.scaffold_under(&mut tracer, reading, decision)).await?,
+        };
+        let met = BTreeSet::from_iter(scaffold.iter().flat_map(|it| &it.removed));
+        let named = BTreeSet::from_iter(contenders(reading).filter(|it| it.1.in_tree).map(|it| it.0.author));
         for ((writer, edit), hunks) in writers.into_iter().zip(written).zip(traced) {
+            // A scaffold names one rival for all the edits of that author's that it has met.
+            let is_rivals = named.contains(&operations[&writer.op].op.author);
+            let is_new = |text: &&Bytes| !(is_rivals && met.contains(text));
             for hunk in hunks.iter().filter(|it| it.removed.is_empty() && later.contains(&writer)) {
-                draft.inserted.entry(writer).or_default().extend(hunk.added.iter().cloned());
+                draft.inserted.entry(writer).or_default().extend(hunk.added.iter().filter(is_new).cloned());
             }
             if hunks.iter().any(|it| !it.added.is_empty()) {
                 by_op.entry(writer.op).or_default().push((writer, edit.file(writer), hunks));
@@ -80,6 +92,26 @@ impl Snapshot {
             }
         }
         Ok(())
+    }
+
+    /// The hunks of the scaffold that a kept edit of Git's is built on, if it has one.
+    async fn scaffold_under(
+        &self,
+        tracer: &mut Tracer<'_>,
+        reading: &Reading,
+        decision: &Decision,
+    ) -> Result<Vec<TracedHunk>> {
+        let mut under = Vec::new();
+        for (view, conflict) in reading.case().files() {
+            let is_kept = |it: &&Contender| *decision == Decision::Keep(view.source(it.source).edit);
+            let bases = conflict.contenders.iter().filter(is_kept).flat_map(|it| &it.builds_on);
+            under.extend(
+                bases.map(|it| view.source(*it)).filter(|it| it.vouched.is_some()).map(|it| it.edit.op),
+            );
+        }
+        let operations = self.by_id(under.into_iter().collect()).await?;
+        let scaffolds = operations.values().filter(|it| it.op.labels.contains_key(SCAFFOLD_LABEL));
+        Ok(tracer.hunks_of_each(&Vec::from_iter(scaffolds.flat_map(|it| it.op.edits()))).await?.concat())
     }
 
     /// The hunks of each edit. A delete has one, which removes all of its file's lines.

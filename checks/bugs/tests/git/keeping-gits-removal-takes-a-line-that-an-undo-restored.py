@@ -1,6 +1,5 @@
-# Known issue: If a commit clashes with several edits of people's, and an undo among them has restored a line, keeping Git's side can leave that line although Git's file lacks it, in silence. Compare the file with Git's, or give the merged file. [wrong answer]
 """Ada moves `<0>` down, removes it with its neighbour, and adds a line. She undoes the last two. Gil makes those changes in Git, which is held.
-Wrong: keeping his side leaves `<0>`. Right: it gives his file, or is refused. With CONTROL=1 she types the lines again."""
+Wrong: keeping his side leaves `<0>`. Right: it gives his file. With CONTROL=1 she types the lines again."""
 
 from imported import *
 
@@ -14,8 +13,5 @@ ada.land(ada.read("f").write(moved), message="Again") if CONTROL else ada.undo(r
 commit_all({"f": f"gil\n{short}end\n"}, "Tidy"), cli("git", "import", "g"), ada.latest()
 conflicts = ada.conflicts()
 need(len(conflicts) == 1, "his commit is not held")
-try:
-    ada.decide(conflicts[0], keep=next(it.op for it in conflicts[0].contenders if not it.in_tree))
-except ogv.Error as error:
-    verdict(error.code == "ambiguous", error)
+ada.decide(conflicts[0], keep=next(it.op for it in conflicts[0].contenders if not it.in_tree))
 verdict(tree(ada)["f"] == f"gil\n{short}end\n", tree(ada))

@@ -6,9 +6,9 @@ Area: Keys
 
 **Cause.** The check asked whether ogv would load the whole file, which is far more than a thief needs.
 
-**Fix.** It looks for 64 digits just after the word `secret`, and for the public key that they give within 8 KiB. So quoting, order and the size of the file do not matter. Base64 is known by the encoded name of the first field.
-Published test vectors are such pairs too, and refusing those would stop the import of cryptographic code. So a pair is ogv's only beside its `format`. Without that, it counts as a plain secret, which can be named.
+**Fix.** It looks for 64 digits just after the word `secret`, and for the public key that they give within 8 KiB. So quoting, order and the size of the file do not matter. Base64 is known by the encoded names of the fields, at each of the three offsets: with one name at one offset, a CRLF or a comment hid the key. A large binary is searched in pieces before any of it is sent.
+Published test vectors are such pairs too, and refusing those would stop the import of cryptographic code. So a pair is ogv's only beside its field `format`. The mere word near a 1 would not do, as `format!("{}", key1)` has that. Without that, it counts as a plain secret, which can be named.
 
-**Test.** `checks/bugs/tests/keys/key-file-in-another-form-is-refused-in-every-way.py` and `land-refuses-a-key-file-that-was-saved-another-way.py`.
+**Test.** `checks/bugs/tests/keys/key-file-in-another-form-is-refused-in-every-way.py`, `key-file-in-a-large-binary-or-in-base64-is-refused.py` and `land-refuses-a-key-file-that-was-saved-another-way.py`.
 
-**Cost.** Four searches for a word in each text of over 128 bytes. A secret with no public key beside it cannot be told from any hash, and lands.
+**Cost.** Two searches in each file of over 128 bytes, and one more reading of a large binary. A secret with no public key beside it cannot be told from any hash, and lands.

@@ -13,4 +13,4 @@ An export keeps it for as long as Git has it, since merging an export that lacke
 
 **Test.** [`import-lands-no-key-file.py`](../../checks/bugs/tests/git/import-lands-no-key-file.py), and `a_key_file_stays_in_git_alone` in `crates/git/tests/git/paths.rs`.
 
-**Cost.** An import reads each blob of up to 64 MiB once more, and remembers each blob's id.
+**Cost.** An import reads each blob of up to 64 MiB once more, and remembers each blob's id. The second reading mostly comes from the cache of objects. Importing the 3,460 commits of pallets/click took 6.2 and 6.7 s, against 4.7 and 6.1 s with 0.5.0, on a busy machine and with other build settings. The search itself was 0.3% of a profile.

@@ -52,6 +52,7 @@ async fn read_once(client: Option<&Client>, tree: &Tree, path: &RepoPath) -> Res
         secrets::refuse_our_own(path, &bytes)?;
         return Ok((local, Content::Text(bytes.into())));
     }
+    secrets::refuse_our_own_in(path, open(tree, path)?.1)?;
     let Some(client) = client else {
         let hash = tree::hash(reader).map_err(failed("read", path))?;
         return Ok((local, Content::Blob(Blob { size, hash, chunks: Vec::new() })));

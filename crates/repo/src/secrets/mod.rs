@@ -13,7 +13,7 @@ use ogv_core::{Code, Edit, FileView, Mode, Piece, RepoPath, Result, Wanted, fail
 use ogv_edit::{Decision, Draft};
 
 pub use self::ignore::Rules;
-pub use self::own_keys::refuse_our_own;
+pub use self::own_keys::{refuse_our_own, refuse_our_own_in};
 use self::signs::name_of;
 pub use self::signs::{backed_up, is_plain};
 use crate::{Change, Client, Wish, rewritten};
@@ -21,6 +21,14 @@ use crate::{Change, Client, Wish, rewritten};
 impl Client {
     /// Judges new files by the `.gitignore`s of the tree and of these changes. It makes a call only if one may hold a secret.
     pub(crate) async fn refuse_secrets(&self, changes: &[Change]) -> Result<()> {
+        for change in changes {
+            // A long one may become a blob, whose bytes no edit has.
+            if let Change::Create(entry, bytes) = change
+                && bytes.len() as u64 > signs::MOST_BYTES
+            {
+                refuse_our_own(&entry.path, bytes)?;
+            }
+        }
         let suspects = Vec::from_iter(changes.iter().filter_map(|change| match change {
             Change::Create(entry, bytes) if entry.mode != Mode::Symlink => {
                 signs::is_possible(&entry.path, bytes).then_some((&entry.path, &bytes[..]))

@@ -2,6 +2,10 @@
 //!
 //! A few words are searched for, and only the text around one is looked at. So an ordinary file costs next to nothing.
 
+use std::io::Read;
+use std::sync::LazyLock;
+
+use aho_corasick::{AhoCorasick, AhoCorasickKind, MatchKind};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD_NO_PAD;
 use memchr::memmem;
@@ -9,12 +13,26 @@ use ogv_core::{RepoPath, Result, SecretKey, fail};
 
 const DIGITS: usize = 64;
 /// The name of the secret's field, as typed and in UTF-16.
-const WORDS: [&[u8]; 3] = [b"ecret", b"ECRET", b"e\0c\0r\0e\0t"];
+static WORDS: LazyLock<AhoCorasick> = LazyLock::new(|| search(&["ecret", "ECRET", "e\0c\0r\0e\0t"]));
 /// Within so many bytes of that word the secret has ended, and within so many is all that was saved with it.
 const BESIDE: usize = 256;
 const AROUND: usize = 8 << 10;
-/// `format"` in Base64, as it is near the start of a key file.
-const ENCODED: &[u8] = b"mb3JtYXQi";
+/// `format`, `public` and `secret` in Base64, after 0, 1 and 2 bytes of a group. A line break can part only some of them.
+static ENCODED: LazyLock<AhoCorasick> = LazyLock::new(|| {
+    search(&[
+        "Zm9ybWF0", "Zvcm1hd", "mb3JtYX", "cHVibGlj", "B1YmxpY", "wdWJsaW", "c2VjcmV0", "NlY3Jld", "zZWNyZX",
+    ])
+});
+/// How many letters of its group stand before each of those three forms.
+const BEFORE: [usize; 3] = [0, 2, 3];
+/// A long file is read in pieces of this size.
+const PIECE: u64 = 4 << 20;
+
+fn search(words: &[&str]) -> AhoCorasick {
+    let mut builder = AhoCorasick::builder();
+    builder.match_kind(MatchKind::LeftmostFirst).kind(Some(AhoCorasickKind::NoncontiguousNFA));
+    builder.build(words).expect("a few short words")
+}
 
 /// Our own commands write these where they are run. They are refused even by name, and under any name, since an
 /// editor's backup has another.
@@ -27,6 +45,16 @@ pub fn refuse_our_own(path: &RepoPath, bytes: &[u8]) -> Result<()> {
             Invalid, "{path:?} holds a private key of ogv's, which every reader would get, so nothing has landed";
             "keep it elsewhere, or in a working copy name it in .gitignore"
         );
+    }
+    Ok(())
+}
+
+/// The same for a file that is never all in memory.
+pub fn refuse_our_own_in(path: &RepoPath, mut file: impl Read) -> Result<()> {
+    let mut window = Vec::new();
+    while file.by_ref().take(PIECE).read_to_end(&mut window)? > 0 {
+        refuse_our_own(path, &window)?;
+        window.drain(..window.len().saturating_sub(2 * AROUND));
     }
     Ok(())
 }
@@ -55,15 +83,20 @@ impl Secret {
         ["format = ", "secret = ", "private key-----"].iter().all(|mark| self.has(mark))
     }
 
+    /// Whether the field `format` is 1. Other text has the word too, so only signs or escapes may stand between the two.
     fn has_format(&self) -> bool {
-        let number = |at: usize| self.around[at..].iter().take(20).any(|byte| *byte == b'1');
-        memmem::find_iter(&self.around, "format").any(number)
+        memmem::find_iter(&self.around, "format").any(|at| {
+            let after = &self.around[at + "format".len()..];
+            after.iter().take(20).position(|byte| *byte == b'1').is_some_and(|end| {
+                b"%&\\".contains(&after[0]) || after[..end].iter().all(|it| b"\"':= \t".contains(it))
+            })
+        })
     }
 }
 
 fn secrets(bytes: &[u8]) -> impl Iterator<Item = Secret> {
     let part = |start: usize, end: usize| plain(&bytes[start..end.min(bytes.len())]);
-    WORDS.into_iter().flat_map(|word| memmem::find_iter(bytes, word)).filter_map(move |at| {
+    WORDS.find_iter(bytes).map(|word| word.start()).filter_map(move |at| {
         let beside = part(at, at + BESIDE);
         // An escaped quote, such as `%22`, may end in digits.
         let digits = beside.split(|byte| !byte.is_ascii_hexdigit()).find_map(<[u8]>::last_chunk::<DIGITS>)?;
@@ -81,11 +114,18 @@ fn plain(bytes: &[u8]) -> Vec<u8> {
 
 /// What may be key files in Base64, as a manifest of secrets has them.
 fn decoded(bytes: &[u8]) -> impl Iterator<Item = Vec<u8>> {
-    memmem::find_iter(bytes, ENCODED).filter_map(|at| {
-        let letters = bytes[at + ENCODED.len()..].iter().take(AROUND).filter(|it| !it.is_ascii_whitespace());
-        let letters = letters.take_while(|it| it.is_ascii_alphanumeric() || b"+/".contains(it));
-        let letters = Vec::from_iter(letters.copied());
-        Some([b"format", &STANDARD_NO_PAD.decode(&letters[..letters.len() / 4 * 4]).ok()?[..]].concat())
+    fn letters<'a>(bytes: impl Iterator<Item = &'a u8>) -> Vec<u8> {
+        let bytes = bytes.take(AROUND).copied().filter(|it| *it != 0 && !it.is_ascii_whitespace());
+        bytes.take_while(|it| it.is_ascii_alphanumeric() || b"+/".contains(it)).collect()
+    }
+    ENCODED.find_iter(bytes).filter_map(|word| {
+        let (before, after) = bytes.split_at(word.start());
+        // The first field's name is at most two others' lengths away.
+        let mut all = letters(before.iter().rev().take(2 * BESIDE));
+        let start = (all.len() + 4 - BEFORE[word.pattern().as_usize() % 3]) % 4;
+        all.reverse();
+        all.extend(letters(after.iter()));
+        STANDARD_NO_PAD.decode(all[start..].as_chunks::<4>().0.as_flattened()).ok()
     })
 }
 
@@ -109,7 +149,15 @@ fn a_key_file_is_found_in_any_form_but_what_resembles_one_is_not() {
     for order in [u16::to_le_bytes, u16::to_be_bytes] {
         assert!(is_refused(&Vec::from_iter(file.encode_utf16().flat_map(order))));
     }
-    let vector = format!("secret: {secret}\npublic: {public}\n");
+    for (above, width) in (0..60).flat_map(|above| [(above, 64), (above, 76)]) {
+        let encoded = STANDARD_NO_PAD.encode("#".repeat(above) + &file);
+        let lines = Vec::from_iter(encoded.as_bytes().chunks(width)).join(&b'\n');
+        assert!(is_refused(&[b"data\n", &lines[..]].concat()), "{above} {width}");
+    }
+    for at in (PIECE as usize - 200..PIECE as usize).step_by(50) {
+        assert!(refuse_our_own_in(&"f".into(), &[&vec![0; at], file.as_bytes()].concat()[..]).is_err());
+    }
+    let vector = format!("secret: {secret}\npublic: {public}\nformat!(\"{{}}\", key1)\n");
     assert!(has_pair(vector.as_bytes()) && !is_refused(vector.as_bytes()));
     assert!(!is_refused(file.replace(&secret, &"ab".repeat(32)).as_bytes()));
 }

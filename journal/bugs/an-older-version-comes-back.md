@@ -16,9 +16,18 @@ Area: Working copies
 | Keep 4 texts of each file | The first try. Six syncs that grew one block hid a buffer from before them. |
 
 An edit that keeps some of what each of the last two syncs brought is ordinary, so older texts are not read for it.
-The first try also refused three merges of held lines that somebody had decided. Who merges has seen both sides, so a sync that merges a clash or held lines notes nothing.
+The first try also refused three merges of held lines that somebody had decided. Who merges has seen both sides, so a sync that merges held lines does not note the version that it replaces.
 
-**Test.** In `checks/bugs/tests/copies/`: `older-version-that-comes-back-reverts-nothing.py`, `edit-after-git-restore-reverts-nothing-in-silence.py`, `hard-linked-copy-reverts-nothing.py` and `copy-with-linked-data-reverts-nothing.py`.
+Two silent reverts were left, and each needs a version that the file never had. So the sync makes that text, and notes it like any other.
+
+| Scene | Why it passed | What is noted |
+|---|---|---|
+| A stale save, a sync that merges into it, a land | The file then has some new lines, as an ordinary edit does | The new version, less what the stale one took back |
+| Markers, and then a save of the text from before them | A clash noted nothing, though its merger chooses only within the markers | The old version, plus only the changes that clashed |
+
+A file that had only moved the new lines was refused too, which stopped a run of `checks.real_input`. So a file that has all the new lines of one place, anywhere, counts as an edit of the new version.
+
+**Test.** In `checks/bugs/tests/copies/`: `older-version-that-comes-back-reverts-nothing.py`, `older-version-that-a-sync-has-merged-reverts-nothing.py`, `edit-after-git-restore-reverts-nothing-in-silence.py`, `hard-linked-copy-reverts-nothing.py` and `copy-with-linked-data-reverts-nothing.py`.
 
 **Cost.** To take back by hand all that a sync brought to a file gives the same bytes, so that file must be named. Three of about 400 tests with working copies did that, and now name it.
 A sync appends 40 bytes for each file, with no flush. `bases` keeps up to 16 more texts of a file that others change.

@@ -11,7 +11,7 @@ use ogv_core::api::Content;
 use ogv_core::{Hash, Mode, RepoPath, Result};
 
 use crate::WorkingCopy;
-use crate::changes::Change;
+use crate::changes::{Change, Now, Was};
 use crate::index::Updates;
 use crate::outdated::is_made_from;
 use crate::own_git::{GitContents, OwnGit};
@@ -127,6 +127,19 @@ impl WorkingCopy {
         changes.iter().map(|change| self.goes_back(change, &git, &former)).collect()
     }
 
+    /// For each edit, the version that Git has put back and that it was made from, if any.
+    pub(crate) fn origins_in_git(&self, changes: &[Change]) -> Result<Vec<Option<Hash>>> {
+        let Some(git) = OwnGit::at(&self.home.root).map(|git| git.contents(DEPTH)) else {
+            return Ok(vec![None; changes.len()]);
+        };
+        let former = self.former()?;
+        let origin = |change: &Change| match change {
+            Change { was: Some(was), now: Some(now) } => self.origin_of(was, now, &git, &former),
+            _ => Ok(None),
+        };
+        changes.iter().map(origin).collect()
+    }
+
     fn goes_back(&self, change: &Change, git: &GitContents, former: &Former) -> Result<bool> {
         let was = change.was.as_ref();
         let origins = was.map_or(vec![None], |was| origins(git, former, &was.entry.path, was.tracked.hash));
@@ -139,20 +152,23 @@ impl WorkingCopy {
                 was_free && self.tree.hash(&now.entry.path)?.is_some_and(|now| had.any(|it| it.1 == now.1))
             );
         };
-        if had.any(|(mode, hash)| (now.entry.mode, now.hash) == (mode, Some(hash))) {
-            return Ok(true);
-        }
-        // It may have been edited since it was put back.
+        Ok(had.any(|(mode, hash)| (now.entry.mode, now.hash) == (mode, Some(hash)))
+            || self.origin_of(was, now, git, former)?.is_some())
+    }
+
+    /// A file may have been edited since it was put back.
+    fn origin_of(&self, was: &Was, now: &Now, git: &GitContents, former: &Former) -> Result<Option<Hash>> {
+        let origins = origins(git, former, &was.entry.path, was.tracked.hash);
         let origins = Vec::from_iter(origins.iter().flatten().map(|it| it.1));
         if origins.is_empty() {
-            return Ok(false);
+            return Ok(None);
         }
-        let kept = self.bases.find(origins.into_iter().chain([was.tracked.hash]));
+        let kept = self.bases.find(origins.iter().copied().chain([was.tracked.hash]));
         let (Some(Content::Text(base)), Some(text)) = (kept.get(&was.tracked.hash), self.text(now)?) else {
-            return Ok(false);
+            return Ok(None);
         };
-        Ok(kept
-            .values()
-            .any(|it| matches!(it, Content::Text(former) if is_made_from(former, base, &text) == Some(true))))
+        Ok(origins.into_iter().find(
+            |it| matches!(kept.get(it), Some(Content::Text(former)) if is_made_from(former, base, &text) == Some(true)),
+        ))
     }
 }

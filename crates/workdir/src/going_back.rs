@@ -3,13 +3,13 @@
 use std::ops::Range;
 
 use ogv_core::api::Content;
-use ogv_core::{Hash, RepoPath, Result, fail};
+use ogv_core::{Entry, Hash, RepoPath, Result, fail};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
-use crate::changes::Change;
-use crate::outdated::{Key, Outdated, TEXTS, is_made_from};
-use crate::stage::{Candidate, Verdict};
+use crate::changes::{Change, Now, Was};
+use crate::outdated::{Key, Outdated, TEXTS, carried, is_made_from, with_clashes};
+use crate::stage::{Candidate, Trouble, Verdict};
 use crate::{Land, WorkingCopy};
 
 /// How many paths a refusal names.
@@ -26,7 +26,7 @@ fn key_of(change: &Change) -> Option<Key> {
 }
 
 impl WorkingCopy {
-    /// Call it before a sync takes its steps. Who merges a clash, or held or stuck lines, may well choose the older side.
+    /// Call it before a sync takes its steps. Who merges held or stuck lines may well choose the older side.
     pub(crate) fn note_outdated(&self, verdicts: &[(Candidate, Verdict)], switches: bool) -> Result<()> {
         let replaced = |(candidate, verdict): &(Candidate, Verdict)| {
             let is_plain =
@@ -40,7 +40,75 @@ impl WorkingCopy {
             };
             Some((key, was.hash))
         };
-        Outdated::of(&self.home).note(verdicts.iter().filter_map(replaced))
+        let mut records = Vec::from_iter(verdicts.iter().filter_map(replaced));
+        let merges = Vec::from_iter(verdicts.iter().filter_map(|it| self.merge_in(it).transpose()));
+        for some in merges.into_iter().collect::<Result<Vec<_>>>()?.chunks(AT_ONCE) {
+            records.extend(self.outdated_by_merging(some)?);
+        }
+        self.bases.finish();
+        Outdated::of(&self.home).note(records.into_iter())
+    }
+
+    fn merge_in(&self, (candidate, verdict): &(Candidate, Verdict)) -> Result<Option<Merge>> {
+        if let Some(step) =
+            verdict.step().filter(|_| candidate.decided.is_none() && candidate.stuck.is_none())
+            && let (Some((tracked, place)), Some(old), Some((_, new))) =
+                (&candidate.here, &step.old, &step.new)
+            && old.edited
+            && ![old.hash, new.hash].contains(&tracked.hash)
+            && let Some(local) = self.tree.look(place)?
+        {
+            let entry = |mode| Entry { path: place.clone(), mode };
+            let was = Was { entry: entry(tracked.mode), place: place.clone(), tracked: *tracked };
+            let now = Now { entry: entry(old.mode), size: local.stamp.size, hash: Some(old.hash) };
+            let (change, has_markers) = (
+                Change { was: Some(was), now: Some(now) },
+                matches!(candidate.trouble, Some(Trouble::Marked(_))),
+            );
+            return Ok(Some(Merge {
+                change,
+                key: Key::of_file(candidate.file),
+                next: new.hash,
+                has_markers,
+            }));
+        }
+        Ok(None)
+    }
+
+    /// Makes the versions that lack what these merges would let a land take back, and keeps their texts.
+    ///
+    /// A file that has gone back is merged like any edit, and then has some new lines, so it must be known by what it
+    /// still lacks. And who merges a clash chooses between its sides, but not about the rest of what has come.
+    fn outdated_by_merging(&self, merges: &[Merge]) -> Result<Vec<(Key, Hash)>> {
+        let changes = Vec::from_iter(merges.iter().map(|it| it.change.clone()));
+        let mut origins = self.outdated_origins(&changes)?;
+        origins.iter_mut().zip(self.origins_in_git(&changes)?).for_each(|(all, more)| all.extend(more));
+        let open = merges.iter().zip(origins).filter(|(it, origins)| it.has_markers || !origins.is_empty());
+        let open = Vec::from_iter(open.filter_map(|(it, origins)| {
+            Some((
+                it,
+                it.change.was.as_ref()?.tracked.hash,
+                it.change.now.as_ref()?,
+                origins.first().copied(),
+            ))
+        }));
+        let wanted =
+            open.iter().flat_map(|(it, base, _, origin)| origin.iter().copied().chain([*base, it.next]));
+        let (kept, mut records) = (self.bases.find(wanted), Vec::new());
+        for (merge, base, now, origin) in open {
+            let (Some(base), Some(next)) = (text_in(&kept, &base), text_in(&kept, &merge.next)) else {
+                continue;
+            };
+            let ours = if merge.has_markers { self.text(now)? } else { None };
+            let seen = ours.map(|ours| with_clashes(base, &ours, next));
+            let gone_back = origin.and_then(|it| text_in(&kept, &it)).map(|it| carried(it, base, next));
+            for text in seen.into_iter().chain(gone_back).filter(|it| it != next) {
+                let hash = Hash::of(&text);
+                self.bases.keep(&hash, Content::Text(text.into()));
+                records.push((merge.key, hash));
+            }
+        }
+        Ok(records)
     }
 
     /// Refuses changes that go back, unless they are named, and gives the paths of those. A directory counts if it has no
@@ -70,7 +138,7 @@ impl WorkingCopy {
                 Invalid,
                 "nothing has landed, as this takes back what an earlier sync or land did to {}, as a stale editor, a backup or `git checkout` would",
                 paths.join(", ");
-                "`ogv diff PATH` shows it, and `ogv sync --discard PATH` throws the file's changes away; if you mean it, name each in `ogv land`"
+                "`ogv diff PATH` shows it; if you mean it, run `ogv land -m WHY . PATH...` at the top of the copy, where the `.` takes your other changes too; if not, mend the file, throw its changes away with `ogv sync --discard PATH`, or remove it if it is new"
             );
         }
         // What the user has gone back to on purpose is outdated no longer.
@@ -117,21 +185,31 @@ impl WorkingCopy {
         ages: &Range<usize>,
         kept: &FxHashMap<Hash, Content>,
     ) -> Result<()> {
-        let text_of =
-            |hash: &Hash| if let Some(Content::Text(text)) = kept.get(hash) { Some(text) } else { None };
         if let Change { was: Some(was), now: Some(now) } = suspect.change
-            && let Some(base) = text_of(&was.tracked.hash)
+            && let Some(base) = text_in(kept, &was.tracked.hash)
             && let Some(text) = self.text(now)?
         {
             suspect.is_current = true;
             for hash in suspect.outdated.iter().take(ages.end).skip(ages.start) {
-                let is_origin = text_of(hash).and_then(|former| is_made_from(former, base, &text));
+                let is_origin = text_in(kept, hash).and_then(|former| is_made_from(former, base, &text));
                 suspect.is_current &= is_origin == Some(false);
                 suspect.origins.extend((is_origin == Some(true)).then_some(hash));
             }
         }
         Ok(())
     }
+}
+
+fn text_in<'a>(kept: &'a FxHashMap<Hash, Content>, hash: &Hash) -> Option<&'a [u8]> {
+    if let Content::Text(text) = kept.get(hash)? { Some(text) } else { None }
+}
+
+/// A local edit that a sync merges with a newer version.
+struct Merge {
+    change: Change,
+    key: Key,
+    next: Hash,
+    has_markers: bool,
 }
 
 struct Suspect<'a> {

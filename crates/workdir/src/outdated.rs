@@ -12,9 +12,9 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 
 use gix::bstr::ByteSlice;
-use ogv_core::{FileId, Hash, RepoPath, Result, codec};
-use ogv_edit::diff_lines;
-use rustc_hash::FxHashMap;
+use ogv_core::{FileId, Hash, RepoPath, Result, codec, split_lines};
+use ogv_edit::{Change, diff_lines, is_worded};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Home;
 use crate::tree::failed;
@@ -79,7 +79,7 @@ impl Outdated {
 
     pub fn forget(&self, records: impl Iterator<Item = Record>) -> Result<()> {
         let remove = |(shard, gone): (u8, Vec<Record>)| {
-            let gone = rustc_hash::FxHashSet::from_iter(gone);
+            let gone = FxHashSet::from_iter(gone);
             self.replace(shard, self.read(shard)?.into_iter().filter(|it| !gone.contains(it)).collect())
         };
         by_shard(records).into_iter().try_for_each(remove).map_err(failed("write", DIRECTORY))
@@ -147,7 +147,8 @@ fn newest(mut records: Vec<Record>, most: usize) -> Vec<Record> {
 /// where the two differ. Line ends do not count.
 ///
 /// It is of `former` if it still has that one's lines at all those places. An edit may also have hit some of them.
-/// Then it must have none as `base` has it, and be nearer to `former`.
+/// Then it must have none as `base` has it, and be nearer to `former`. It never is if it has the new lines of such a
+/// place, wherever they stand: they may have been moved, or a diff may put them elsewhere.
 pub fn is_made_from(former: &[u8], base: &[u8], text: &[u8]) -> Option<bool> {
     let [former, base, text] = [former, base, text].map(|it| it.replace("\r\n", "\n"));
     let changed = |from: &[u8]| {
@@ -155,13 +156,61 @@ pub fn is_made_from(former: &[u8], base: &[u8], text: &[u8]) -> Option<bool> {
         let size: usize = changes.iter().map(|it| it.before.len() + it.after.len()).sum();
         (Vec::from_iter(changes.into_iter().map(|it| it.before)), size)
     };
-    let (brought, (in_former, from_former), (in_base, from_base)) =
-        (diff_lines(&former, &base), changed(&former), changed(&base));
+    let (brought, lines) = (diff_lines(&former, &base), Vec::from_iter(split_lines(&base)));
+    let [old, own] = [&former, &text].map(|it| FxHashSet::from_iter(split_lines(it).map(<[u8]>::trim_ascii)));
+    let is_kept = |place: &Change| {
+        let lines = lines[place.after.clone()].iter().map(|it| it.trim_ascii());
+        let mut new = lines.filter(|it| is_worded(it) && !old.contains(it)).peekable();
+        new.peek().is_some() && new.all(|it| own.contains(it))
+    };
+    if brought.iter().any(is_kept) {
+        return Some(false);
+    }
+    let ((in_former, from_former), (in_base, from_base)) = (changed(&former), changed(&base));
     match brought.iter().filter(|it| !touches(&in_former, &it.before)).count() {
         taken_back @ 1.. if taken_back == brought.len() => Some(true),
         _ if brought.iter().any(|it| !touches(&in_base, &it.after)) => Some(false),
         taken_back => (taken_back > 0 && from_former < from_base).then_some(true),
     }
+}
+
+/// What an older version is once a merge has carried it along: `next`, but as `former` wherever only that differs from
+/// `base`.
+pub fn carried(former: &[u8], base: &[u8], next: &[u8]) -> Vec<u8> {
+    let (back, ahead) = (replacements(base, former), replacements(base, next));
+    let (back, _) = apart_from(back, &ahead);
+    replaced(base, [back, ahead].concat())
+}
+
+/// `base` with only those changes of `theirs` that meet one of `ours`. So it lacks what a merge has brought unseen.
+pub fn with_clashes(base: &[u8], ours: &[u8], theirs: &[u8]) -> Vec<u8> {
+    replaced(base, apart_from(replacements(base, theirs), &replacements(base, ours)).1)
+}
+
+/// Some lines, and the text that takes their place.
+type Replacement = (Range<usize>, Vec<u8>);
+
+fn replacements(before: &[u8], after: &[u8]) -> Vec<Replacement> {
+    let lines = Vec::from_iter(split_lines(after));
+    diff_lines(before, after).into_iter().map(|it| (it.before, lines[it.after].concat())).collect()
+}
+
+/// Those that an unchanged line parts from all `others`, and the rest.
+fn apart_from(all: Vec<Replacement>, others: &[Replacement]) -> (Vec<Replacement>, Vec<Replacement>) {
+    all.into_iter().partition(|(lines, _)| {
+        let next = others.get(others.partition_point(|it| it.0.end < lines.start));
+        next.is_none_or(|it| it.0.start > lines.end)
+    })
+}
+
+fn replaced(base: &[u8], mut replacements: Vec<Replacement>) -> Vec<u8> {
+    replacements.sort_by_key(|it| it.0.start);
+    let (lines, mut text, mut next) = (Vec::from_iter(split_lines(base)), Vec::new(), 0);
+    for (place, new) in replacements {
+        text.extend([lines[next..place.start].concat(), new].concat());
+        next = place.end;
+    }
+    [text, lines[next..].concat()].concat()
 }
 
 /// Whether any of `changed`, which are in order, is within `lines`, or at that place if there are none.
@@ -180,6 +229,7 @@ fn an_edit_of_the_old_text_is_told_from_one_of_the_new() {
     assert!(is_old("a\nb\nc\nd\nmine\n"));
     assert!(!is_old("A\nB\nc\nd\nfix\n"));
     assert!(!is_old("a\nB\nc\nd\n"));
+    assert!(!is_old("fix\na\nb\nc\nd\n"));
     assert!(!is_old("a\nb\nc\nd\nfix\n"));
     assert!(!is_old("a\nbetter\nc\nd\nbetter fix\n"));
 }

@@ -16,6 +16,7 @@ Our first rule for the log left out whatever the token had stored. That dropped 
 
 `not_found` is not changed where the node's answer arrives, though that would be one place for all. Lands in a cut-off region go by it, to tell that a path is free.
 The look for a rival tag is in the node, as a tag can also be posted over HTTP, and a look that fails is repeated with the same operation.
+At first each repeat looked both before and after. A client whose timeout covered only one look sent a saved tag for ever, which the simulator found. A tag that the view has now skips the first look.
 
 **Test.** `checks/bugs/tests/branches/release-line-is-read-beside-a-node-that-is-cut-off.py`, `copies/clone-in-a-cut-says-to-try-again.py`, `clients/no-interface-calls-a-cut-off-file-missing.py`,
 `watches/log-since-repeats-no-edit-that-was-saved-twice.py`, `watches/logs-between-tokens-have-each-change-once.py` and `watches/one-tag-wins-while-one-link-is-down.py`.

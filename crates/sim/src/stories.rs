@@ -237,6 +237,22 @@ fn tags_wait_only_for_rivals_for_their_names() {
 }
 
 #[test]
+fn a_tag_is_acknowledged_in_the_end_to_a_client_that_can_wait_for_one_look_abroad() {
+    let (mut world, clients) = cluster(6, 2, Placement::Regional, |_| {});
+    world.network.distance = 200;
+    world.run_for(3000);
+    let (_, look) = world.latest(&clients[0]);
+    let admin = clients[0].on_node(NodeId(0)).with_timeout(Duration::from_millis(look * 3 / 2));
+    let (name, frontier) = ("v1".into(), ogv_core::Hash::of(&[1]));
+    let tag = ogv_core::Body::Tag(ogv_core::Tag { name, cut: Default::default(), frontier });
+    let tag = admin.signer().sign(tag, &admin.about("")).unwrap();
+    world.wait(0, async move {
+        while crate::agent::excuse(admin.submit(vec![tag.submission()]).await)?.is_none() {}
+        Ok(())
+    });
+}
+
+#[test]
 fn a_write_is_not_refused_for_good_by_a_view_that_cannot_read_its_grant() {
     let (mut world, clients) = cluster(3, 3, Placement::Global, |_| {});
     let (admin, key) = (clients[0].on_node(NodeId(0)), ogv_core::SecretKey::from_seed([7; 32]));

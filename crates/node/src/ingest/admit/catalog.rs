@@ -9,9 +9,11 @@ use crate::views::LiveView;
 
 impl Admission {
     /// A call with a tag waits for those of its name that are being saved here, and learns of those that other nodes have saved.
+    /// A tag that is saved already does neither. It is sent again because its answer took too long, so the next must be quicker.
     pub(super) async fn begin_tagging(&self, batch: &Batch<'_>) -> Option<Reserved<'_>> {
+        let is_saved = |name, op| tags_named(batch.live, name).is_ok_and(|tags| tags.contains(&op));
         let tags = Vec::from_iter(batch.ops.values().filter_map(|it| match &it.op.body {
-            Body::Tag(tag) => Some((tag.name.clone(), it.id)),
+            Body::Tag(tag) if !is_saved(&tag.name, it.id) => Some((tag.name.clone(), it.id)),
             _ => None,
         }));
         tags.first()?;
@@ -26,8 +28,7 @@ impl Admission {
     /// Two nodes that cannot reach each other may each save a tag of one name. Both look afterwards, so one finds the other.
     pub(super) async fn check_no_rival(&self, live: &LiveView, name: &str, saved: OpId) -> Result<()> {
         live.reach(&self.feeds.latest(Wait::WhileAlive).await.cut).await?;
-        let now = live.watch(live.view.now())?;
-        if live.view.catalog().tags(Some(name), None, 2, &now).items.iter().any(|it| it.op != saved) {
+        if tags_named(live, name)?.iter().any(|&op| op != saved) {
             fail!(
                 Ambiguous, "the tag is saved, but so is another named {name:?}, which was made at the same time";
                 "tag it again under another name"
@@ -45,4 +46,10 @@ impl Admission {
         }
         Ok(())
     }
+}
+
+/// The first two, which are enough to show a rival.
+fn tags_named(live: &LiveView, name: &str) -> Result<Vec<OpId>> {
+    let now = live.watch(live.view.now())?;
+    Ok(live.view.catalog().tags(Some(name), None, 2, &now).items.iter().map(|it| it.op).collect())
 }

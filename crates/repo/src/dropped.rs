@@ -118,7 +118,7 @@ impl Snapshot {
                     continue;
                 } else if !decision.is_by_hand(file, (edit, by), &own) {
                     (outcome.why, outcome.merged_in) = (Some(Why::Dropped), None);
-                } else if outcome.why.is_none() {
+                } else if outcome.why.is_none() && !decision.is_attempt_at(&own) {
                     outcome.why = Some(Why::MergedByHand);
                     outcome.merged_in = Some(decision.id);
                 }
@@ -216,6 +216,11 @@ fn lines_in(piece: &Piece) -> u32 {
 impl Decision {
     fn edits_in(&self, file: FileId) -> &[Edit] {
         self.made.get(&file).map_or(&[], Vec::as_slice)
+    }
+
+    /// Whether it is no decision, but a later form of the change `own`, which its author's client has made again.
+    fn is_attempt_at(&self, own: &BTreeSet<OpId>) -> bool {
+        self.operations.iter().filter_map(|it| it.op.attempt()).any(|it| own.contains(&it.change))
     }
 
     /// Whether it says that it does an edit's work, although it quotes no line of that.

@@ -53,6 +53,9 @@ The benchmark ran on one node at 400 operations a second, for 25 s, with seeds 1
 
 - **That every text can be counted.** The fleet's `not_taken` went from 5 to 16 and 23 of about 420, and the count made at least 13 of those 23. Its agents rewrite blocks of 20 to 60 lines, and each was an `} else {` or an `Ok(())` that both blocks happened to have.
   So `blocks.rs` leaves out a repeated text that is added and removed only among three or more rewritten lines. A moved block is still caught by its other lines, and a lone line if either of its places is otherwise quiet.
+  At first that also passed a line that one edit took from one block to another, which a keep then lost or doubled. Such a line counts now. In one run each of seed 3, `not_taken` was 7 of 332 before that, and 8 of 328 after.
+- **That a line which the kept side adds is new.** A rival may have put in the very same line, as an equal undo does, and someone may have moved it since. It counts as read.
+- **That only a rival's own lines can stray into a side's base.** So can those of the edit that a rival has kept.
 - **That the earlier version need be read only if R - N is not K - B.** That holds in nearly every keep, as the rival's lines go. Hence the second row.
 - **That an edit says which version its author read.** It names the deepest edit that it saw, and depth rises only once a second. On a busy file the version was too old, and a plain keep beside a repeated line was refused.
   So the cut also takes in the pack before the first rival's. With many nodes that can still be up to a second old, which may refuse a keep that adds up.
@@ -63,9 +66,11 @@ The benchmark ran on one node at 400 operations a second, for 25 s, with seeds 1
 
 A keep removed a third author's line if it replaced both neighbours, on main and on a branch alike. The plan was to spare it in `overlay`, but that also serves Git's import, and would have spared a moved line that the kept side brings back.
 So `newcomers.rs` is a step after the merge, for both. A line is new if its neighbours still stand, or if its own edit replaced nothing. It stays, below the kept lines, unless the keep puts in its text anyway.
+An edit that is held again has a base from after its rival, which lacks what an undo of that rival brings back. So a line from before the first rival stays too, if no kept side has it.
 
 ## What it does not catch
 
 - A line that is cut in one edit and pasted in the next is the paster's new line on main, and goes with that side. The result lists it as removed.
-- A repeated line that is moved alone, from the midst of one rewritten block into another, passes for a part of each.
+- A repeated line that is moved within one rewritten block passes for a part of it.
+- An edit that an undo holds again is signed anew, so one of its lines that was moved while it was kept counts as read, and is doubled.
 - Between files there are only the guesses.

@@ -1,8 +1,9 @@
 //! The lines that come and go only as parts of rewritten blocks.
 //!
-//! Any two blocks of code may share an `} else {`. That one block loses such a line and another gains it is no move.
+//! Any two blocks of code may share an `} else {`. That one block loses such a line and another gains it is no move, unless one
+//! edit does both.
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::diff;
 use crate::line::is_worded;
@@ -25,8 +26,22 @@ impl<'t> Blocks<'t> {
     /// Takes in all the stretches of one change.
     pub fn add(&mut self, stretches: &[Stretch<'t>]) {
         let texts = [0, 1].map(|version| FxHashSet::from_iter(stretches.iter().flat_map(|it| &it[version])));
+        let mut raises = FxHashMap::default();
         for versions @ [old, new] in stretches {
             let changes = diff(old.iter(), new.iter());
+            // What one block loses and another gains may have moved, whatever else has changed there.
+            for block in changes.chunk_by(|a, b| b.before.start - a.before.end <= NEAR) {
+                let mut balance = FxHashMap::<_, isize>::default();
+                for (lines, more) in
+                    block.iter().flat_map(|it| [(&old[it.before.clone()], -1), (&new[it.after.clone()], 1)])
+                {
+                    lines.iter().for_each(|text| *balance.entry(*text).or_default() += more);
+                }
+                balance.retain(|text, more| {
+                    *more != 0 && *raises.entry(*text).or_insert(*more > 0) != (*more > 0)
+                });
+                self.alone.extend(balance.into_keys());
+            }
             for (version, lines) in versions.iter().enumerate() {
                 let tells =
                     Vec::from_iter(lines.iter().map(|it| is_worded(it) && !texts[1 - version].contains(it)));

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::{
-    Conflict, ConflictId, ConflictKind, Contender, FileView, Lines, Proposal, Result, Side, SourceIx,
+    Conflict, ConflictId, ConflictKind, Contender, EditId, FileView, Lines, Proposal, Result, Side, SourceIx,
     TrackKind, fail,
 };
 
@@ -149,6 +149,11 @@ pub fn chosen_by<'a>(view: &'a FileView, drop: &Contender) -> Option<&'a Contend
 pub(crate) fn in_tree(conflict: &Conflict) -> impl Iterator<Item = &Contender> {
     let adopts = |each: &Contender| matches!(each.proposal, Proposal::Name(Some(_))) && each.keeps == [0];
     conflict.contenders.iter().take_while(|each| each.in_tree).filter(move |each| !adopts(each))
+}
+
+/// The edits that the decisions among some rivals have settled.
+pub(crate) fn subjects(view: &FileView, rivals: &[&Contender]) -> impl Iterator<Item = EditId> {
+    rivals.iter().flat_map(|it| &it.settles).map(|(subject, _)| view.source(*subject).edit)
 }
 
 /// Whether other lines stand in the stretch of a side than those that it started from.

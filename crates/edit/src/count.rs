@@ -29,6 +29,8 @@ pub(crate) fn counted_lines(text: &[u8]) -> Vec<&[u8]> {
 pub(crate) struct Count {
     /// In the version that the changes were made on.
     pub read: usize,
+    /// How many of the very lines that they put in a rival has put in too, as an equal undo does. Those are as good as read.
+    pub shared: usize,
     /// By how many they raise that.
     pub added: usize,
     /// By how many they lower it.
@@ -54,7 +56,7 @@ impl Count {
     /// The lines that were there then and are there now stay, but for those that the changes remove. And no more are
     /// there than now or then, but for those that they add. A text that is new since then may come and go freely.
     pub fn fault(&self, text: &[u8]) -> Option<Miscount> {
-        let Self { read, added, removed, now, merged, .. } = *self;
+        let (Self { added, removed, now, merged, .. }, read) = (*self, self.read + self.shared);
         let is_lost = merged + removed < now.min(read);
         let is_doubled = merged > now.max(read.saturating_sub(removed)) + added;
         (read > 0 && !self.is_common() && (is_lost || is_doubled))
@@ -98,7 +100,7 @@ pub fn miscounts([read, wanted, now, merged]: [&[u8]; 4]) -> Vec<Miscount> {
     });
     let fault = |(text, [read, wanted, now, merged]): (&[u8], [usize; 4])| {
         let (added, removed) = (wanted.saturating_sub(read), read.saturating_sub(wanted));
-        let count = Count { read, added, removed, now, merged, is_in_blocks: false };
+        let count = Count { read, added, removed, now, merged, ..Count::default() };
         count.fault(text).and_then(|_| Count { is_in_blocks: blocks.have(text), ..count }.fault(text))
     };
     let mut faults = Vec::from_iter(counts.into_iter().filter_map(fault));
@@ -148,6 +150,9 @@ mod tests {
         assert_eq!(faults(["abEc.", "Eopq.", "xyzE.", "xyzEEopq."]), "+E");
         // It leaves a place where nothing else changes.
         assert_eq!(faults(["aEb.E", "aEbo.E", "abxEyz.E", "aEboxEyz.E"]), "+E");
+        // One edit takes it from one block to another.
+        let [read, wanted] = ["Eabc1234567deEf", "Eopq1234567deEf"];
+        assert_eq!(faults([read, wanted, "EuvEw1234567xyz", "Eopq1234567xyz"]), "-E");
     }
 
     #[test]

@@ -453,7 +453,7 @@ impl Draft {
         let (taken, first) = match treatment {
             Treatment::Take(taken) => {
                 self.keep_moved_lines_once(&mut rewrite, taken, rivals)?;
-                self.spare_newcomers(&mut rewrite, &newcomers, &[carried, rivals].concat())?;
+                self.spare_newcomers(&mut rewrite, &newcomers, [carried, rivals])?;
                 (taken.clone(), roots(carried))
             }
             Treatment::Combine { revives, .. } => {

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use ogv_core::{Contender, EditId, Result, split_lines};
+use ogv_core::{Contender, EditId, FileView, Result, split_lines};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::contest::sides;
+use crate::contest::{sides, subjects};
 use crate::count::counted;
 use crate::line::{Line, LineId, id_set, ids, is_worded, line_ids};
 use crate::line_set::LineSet;
@@ -21,6 +21,23 @@ pub type Insertions = BTreeMap<EditId, FxHashSet<Bytes>>;
 pub(crate) fn inserted(earlier: &[Line], later: &[Line]) -> Vec<LineId> {
     let added = diff(earlier.iter().map(Line::id), later.iter().map(Line::id)).into_iter();
     added.filter(|it| it.before.is_empty()).flat_map(|it| ids(&later[it.after])).collect()
+}
+
+/// The lines that were there before the first of the `rivals`, and that no side of the `carried` edits has. An edit that
+/// the undo of a decision holds again is signed after that rival, so it lacks what an undo of the rival has brought back.
+fn from_before(view: &FileView, carried: &[&Contender], rivals: &[&Contender]) -> FxHashSet<LineId> {
+    let first = rivals.iter().min_by_key(|it| view.source(it.source).stamp);
+    let first = first.filter(|it| it.settles.is_empty() && rivals.iter().any(|it| !it.settles.is_empty()));
+    let mut old = FxHashSet::from_iter(
+        first.into_iter().flat_map(|it| sides(it)).flat_map(|it| line_ids(view, &it.base)),
+    );
+    let own = carried.iter().flat_map(|it| sides(it)).flat_map(|it| [&it.base, &it.lines]);
+    own.flat_map(|it| line_ids(view, it)).for_each(|id| _ = old.remove(&id));
+    // A later rival may have widened that base to lines of the contest.
+    let parties = rivals.iter().map(|it| view.source(it.source).edit).chain(subjects(view, rivals));
+    let parties = FxHashSet::from_iter(parties);
+    old.retain(|id| !parties.contains(&id.0));
+    old
 }
 
 /// How many more lines of each text a keep leaves.
@@ -79,24 +96,26 @@ impl Draft {
         &self,
         rewrite: &mut Rewrite,
         between: &FxHashSet<LineId>,
-        contenders: &[&Contender],
+        [carried, rivals]: [&[&Contender]; 2],
     ) -> Result<()> {
-        if between.is_empty() && self.inserted.is_empty() {
+        let restored = from_before(rewrite.view, carried, rivals);
+        if between.is_empty() && self.inserted.is_empty() && restored.is_empty() {
             return Ok(());
         }
-        let (view, all) = (rewrite.view, contenders.iter().flat_map(|it| sides(it)));
+        let (view, all) = (rewrite.view, carried.iter().chain(rivals).flat_map(|it| sides(it)));
         let shown =
             LineSet::from_iter(all.flat_map(|it| line_ids(view, &it.base).chain(line_ids(view, &it.lines))));
         // A scaffold's rival need not be the one who has moved a line of its base.
         let bases =
-            contenders.iter().filter(|it| !it.in_tree && is_on_scaffold(view, it)).flat_map(|it| sides(it));
+            carried.iter().filter(|it| !it.in_tree && is_on_scaffold(view, it)).flat_map(|it| sides(it));
         let known = bases.flat_map(|it| split_lines(&it.base.text)).map(counted).filter(|it| is_worded(it));
         let known = FxHashSet::from_iter(known);
         let new_in = |run: &[Line]| {
             let texts = run[0].id().and_then(|id| self.inserted.get(&id.0));
             let is_inserted = texts.is_some_and(|it| run.iter().all(|line| it.contains(&line.text[..])));
             let unknown = run.iter().filter(|line| !known.contains(counted(&line.text))).filter_map(Line::id);
-            unknown.filter(|id| !shown.contains(id) && (is_inserted || between.contains(id))).collect()
+            let is_new = |id: &LineId| !shown.contains(id) && (is_inserted || between.contains(id));
+            unknown.filter(|id| is_new(id) || restored.contains(id)).collect()
         };
         let (balance, mut spared) = (Balance::of(rewrite.balance()), Vec::new());
         for (at, _) in rewrite.changes() {

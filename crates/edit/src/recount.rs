@@ -7,7 +7,7 @@ use ogv_core::{Contender, Cut, EditId, FileId, FileView, Position, RepoPath, Res
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::blocks::Blocks;
-use crate::contest::sides;
+use crate::contest::{copied_lines, sides, subjects};
 use crate::count::{Count, counted, counted_lines};
 use crate::line::{Line, LineId, each_line, is_worded, line_ids};
 use crate::line_set::LineSet;
@@ -68,8 +68,9 @@ impl Draft {
         let bases = || parties.taken.iter().flat_map(|it| sides(it)).map(|it| &it.base);
         let mut unseen = FxHashSet::from_iter(rewrite.removed()?.into_iter().filter_map(Line::id));
         bases().flat_map(|it| line_ids(view, it)).for_each(|id| _ = unseen.remove(&id));
-        // A base may have a rival's line, if a later rival has widened its stretch.
-        let rivals = FxHashSet::from_iter(parties.rivals.iter().map(|it| view.source(it.source).edit));
+        // A base may have a line that a rival wrote or kept, if a later rival has widened its stretch.
+        let rivals = parties.rivals.iter().map(|it| view.source(it.source).edit);
+        let rivals = FxHashSet::from_iter(rivals.chain(subjects(view, parties.rivals)));
         let is_old = |id: &LineId| !unseen.contains(id) && !rivals.contains(&id.0);
         let mut read = FxHashMap::<Vec<u8>, FxHashSet<LineId>>::default();
         for line in bases().flat_map(|it| each_line(view, it)).chain(removed_by(view, parties.rivals)) {
@@ -135,12 +136,31 @@ impl Draft {
         for (line, more) in rewrite.balance().filter(|(line, _)| is_counted(line)) {
             counts.entry(counted(&line.text)).or_default().1 += more;
         }
+        let mut placed =
+            FxHashSet::from_iter(parties.rivals.iter().flat_map(|it| copied_lines(rewrite.view, it)));
+        // An edit that is held again had its lines placed by a decision, but that has been undone.
+        if parties.taken.iter().all(|it| it.settles.is_empty()) {
+            let subjects = FxHashSet::from_iter(subjects(rewrite.view, parties.rivals));
+            placed.retain(|id| !subjects.contains(&id.0));
+        }
+        // A race can put a lost decision's subject in the tree after all.
+        let rivals =
+            FxHashSet::from_iter(parties.rivals.iter().map(|it| rewrite.view.source(it.source).edit));
+        let offered = parties.taken.iter().flat_map(|it| copied_lines(rewrite.view, it));
+        placed.extend(offered.filter(|id| rivals.contains(&id.0)));
         // Edits that are built on one held edit each show its changes, and may take back different parts of them.
         for family in families(rewrite.view, parties.taken) {
             let (versions, mut own) =
                 (versions_of(rewrite.view, &family, |_| true)?, FxHashMap::<_, isize>::default());
             for (lines, more) in versions.iter().flat_map(|it| [(&it.base, -1), (&it.lines, 1)]) {
                 lines.iter().for_each(|line| *own.entry(counted(&line.text)).or_default() += more);
+            }
+            for version in versions.iter().filter(|_| !placed.is_empty()) {
+                let shared = &version.difference()[0] & &placed;
+                for line in version.lines.iter().filter(|it| it.id().is_some_and(|id| shared.contains(&id))) {
+                    own.entry(counted(&line.text)).and_modify(|more| *more -= 1);
+                    counts.get_mut(counted(&line.text)).into_iter().for_each(|(count, _)| count.shared += 1);
+                }
             }
             for (text, more) in own {
                 counts.get_mut(text).into_iter().for_each(|(count, _)| count.change_by(more));

@@ -2,8 +2,6 @@
 Then B's edit is kept again.
 Wrong: line 4 goes, though only A had removed it. Right: it stays. CONTROL=1 leaves out the first keep and its undo."""
 
-# Known issue: If you keep an edit, undo that, undo its rival and keep it again, a line that the rival's undo brought back beside it can go too. The result names its author under `removed`: undo the keep, and give the merged file. [lost work]
-
 from story import *
 
 A, B, C, D = start("ABCD")

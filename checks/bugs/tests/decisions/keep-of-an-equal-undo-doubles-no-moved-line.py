@@ -1,8 +1,6 @@
 """A rewrites line 1. B and C both undo that, and C's undo is held as equal. D moves the restored line down, and C's undo is kept.
 Wrong: the line is there twice, and nothing says so. Right: it is there once, or the keep is refused. CONTROL=1: D moves nothing."""
 
-# Known issue: If you keep a held edit whose side puts an old line back, and someone has moved that line since, it can be there twice, and the result does not say so. Remove one by hand. [wrong answer]
-
 from story import *
 
 A, B, C, D = start("ABCD")

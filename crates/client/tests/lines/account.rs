@@ -69,9 +69,19 @@ fn so_is_every_line_of_held_new_files() {
 
 #[test]
 fn the_ended_stories_of_lists_pass() {
-    for line in include_str!("ended-stories.jsonl").lines() {
+    replay(true, include_str!("ended-stories.jsonl"));
+}
+
+/// A kept side has a line that a rival has put in too, by a decision or after a race, and that has been moved since.
+#[test]
+fn so_do_those_of_lines_that_both_sides_bring() {
+    replay(false, include_str!("moved-stories.jsonl"));
+}
+
+fn replay(are_lists: bool, stories: &str) {
+    for line in stories.lines() {
         let (seed, (endings, history)): (u32, (u8, Vec<Step>)) = serde_json::from_str(line).unwrap();
-        run_at(Level::SUPPORTED, async |world| Play::through(world, true, endings, &history).await)
+        run_at(Level::SUPPORTED, async |world| Play::through(world, are_lists, endings, &history).await)
             .unwrap_or_else(|why| panic!("seed {seed}: {why}"));
     }
 }

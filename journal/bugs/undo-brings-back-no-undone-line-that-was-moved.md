@@ -20,6 +20,12 @@ The history has several races, which were first taken for the cause. The script 
 
 **Wrong guesses.** That a merged work's undo could be counted from its two sides: those have all the later work of its branch, so a pasted line looked old. That a line which still stands cannot have been moved: an undo of an undo revives the move, and takes the line out in the same step.
 
-**Cost.** If anyone else has worked in the file since, an undo fetches the operations that wrote the lines which it brings back. A move to another file is not counted.
+**Cost.** If anyone else has worked in the file since, an undo fetches the operations that wrote the lines which it brings back, and those that took the undone lines out.
 
-**Test.** `checks/bugs/tests/undo/undo-brings-back-no-undone-line-that-was-moved.py`, `undo-names-each-line-that-does-not-add-up.py`, and `branches/pick-names-each-line-that-does-not-add-up.py`.
+**What the first count missed.**
+
+- A move to another file. The remover's operation shows it, so main's undo now reads that. It is fetched after the plan is made, since the ledger heeds every operation that it is given. A pick has only three versions of one file, and still misses it.
+- A common line that was typed back in its old place. The deleted guess had named it, and the count passed over it as one that the file has had all along.
+- The redo of a move whose new place has since been rewritten (`OGV_SEED=1026`). The line leaves its old place, and the result only said that some line stays out. It is now quoted. To leave it in would pair two lines by their text. That seed still fails, at the later step which closes the last conflict that showed the line.
+
+**Test.** `checks/bugs/tests/undo/undo-brings-back-no-undone-line-that-was-moved.py`, `undo-names-each-line-that-does-not-add-up.py`, `undo-names-a-line-that-was-moved-to-another-file.py`, `undo-names-a-common-line-that-was-typed-back.py`, `redo-of-a-move-names-a-line-that-it-takes-out.py`, and `branches/pick-names-each-line-that-does-not-add-up.py`.

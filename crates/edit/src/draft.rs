@@ -41,7 +41,7 @@ pub struct Draft {
     /// the old path.
     pub outdone: BTreeSet<FileId>,
     /// Of an undo, the texts that [do not add up](Draft::name_lookalikes) in each file.
-    pub(crate) lookalikes: BTreeMap<FileId, Vec<crate::Left>>,
+    pub(crate) lookalikes: BTreeMap<FileId, crate::lookalikes::Lookalikes>,
     /// Of an undo, the conflicts that it opens again, by the ids that they had.
     pub reopens: BTreeSet<ConflictId>,
     /// Of an undo, the held copies that outlive the undos which made them, as nothing else has their lines.

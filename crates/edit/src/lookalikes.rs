@@ -3,12 +3,15 @@
 //! A moved line is a new line with an old text, and so is one that someone has typed again. Nothing tells those from a
 //! line that only reads the same. So this changes no line, and names each such text.
 
-use ogv_core::RepoPath;
-use rustc_hash::FxHashSet;
+use std::collections::{BTreeMap, BTreeSet};
+
+use ogv_core::{EditId, FileId, OpId, Piece, RepoPath, Signed, split_lines};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Left;
 use crate::count::counted;
 use crate::line::is_worded;
+use crate::restore::lines_in;
 
 /// How many texts a remark quotes, and how many characters of each.
 const QUOTED: usize = 5;
@@ -27,12 +30,96 @@ pub(crate) struct Count<'a> {
     pub missed: Vec<&'a [u8]>,
     /// The same for earlier undos.
     pub missed_before: Vec<&'a [u8]>,
+    /// Those of `newer` that stand just where equal lines come back.
+    pub beside: Vec<&'a [u8]>,
+    /// What it takes out, and equals a line of a redone edit that stays out.
+    pub stranded: Vec<&'a [u8]>,
+    /// What it puts in, as the numbers of each edit's lines. `placed` has only those whose operations are at hand.
+    pub copied: BTreeMap<EditId, Vec<u32>>,
+    /// Those of `missed` whose remover is known, each with that.
+    pub taken_by: Vec<(OpId, &'a [u8])>,
+}
+
+/// The count of one file of an undo, with what it takes to hold that against other files.
+#[derive(Clone, Debug)]
+pub(crate) struct Lookalikes {
+    path: RepoPath,
+    within: Vec<Left>,
+    copied: BTreeMap<EditId, Vec<u32>>,
+    taken_by: BTreeMap<OpId, Vec<Vec<u8>>>,
+}
+
+impl Lookalikes {
+    fn missed(&self) -> impl Iterator<Item = &[u8]> {
+        self.taken_by.values().flatten().map(Vec::as_slice)
+    }
+}
+
+/// The operations that [`across`] needs: none, unless others have taken undone lines out.
+pub(crate) fn needed(files: &BTreeMap<FileId, Lookalikes>) -> BTreeSet<OpId> {
+    let removers = BTreeSet::from_iter(files.values().flat_map(|it| it.taken_by.keys().copied()));
+    let writers = files.values().flat_map(|it| it.copied.keys().map(|edit| edit.op));
+    if removers.is_empty() { removers } else { writers.chain(removers).collect() }
+}
+
+/// The remarks on all files of an undo.
+pub(crate) fn across(files: &BTreeMap<FileId, Lookalikes>, operations: &BTreeMap<OpId, Signed>) -> Vec<Left> {
+    let missed = FxHashSet::from_iter(files.values().flat_map(Lookalikes::missed));
+    let removers = BTreeSet::from_iter(files.values().flat_map(|it| it.taken_by.keys()));
+    let removers = removers.into_iter().filter_map(|op| Some((op, written_by(operations.get(op)?))));
+    let written = BTreeMap::from_iter(removers);
+    let mut all = Vec::new();
+    for (file, own @ Lookalikes { path, within, copied, taken_by }) in files {
+        all.extend_from_slice(within);
+        let placed = copied.iter().flat_map(|(edit, numbers)| {
+            let lines = lines_in(operations, *edit).unwrap_or_default();
+            numbers.iter().filter_map(move |&it| lines.get(it as usize).copied().map(counted))
+        });
+        let missed_here = FxHashSet::from_iter(own.missed());
+        let back = placed.filter(|it| missed.contains(it) && !missed_here.contains(it));
+        all.extend(remark(path, "back, although an equal line was taken out of another file", back));
+        for (op, texts) in taken_by {
+            let is_moved = |text: &&[u8]| {
+                let files = written.get(op).and_then(|it| it.get(text));
+                files.is_some_and(|all| !all.contains(file))
+            };
+            let what = format!("moved to another file by {}, and not taken out there", op.short());
+            all.extend(remark(path, &what, texts.iter().map(Vec::as_slice).filter(is_moved)));
+        }
+    }
+    all
+}
+
+/// The texts that an operation writes, each with the files that get it.
+fn written_by(signed: &Signed) -> FxHashMap<&[u8], FxHashSet<FileId>> {
+    let mut written = FxHashMap::<_, FxHashSet<_>>::default();
+    for (edit, index) in signed.op.edits().iter().zip(0..) {
+        for piece in edit.pieces() {
+            let Piece::Text(text) = piece else { continue };
+            for line in split_lines(text) {
+                written.entry(counted(line)).or_default().insert(edit.file(EditId { op: signed.id, index }));
+            }
+        }
+    }
+    written
+}
+
+fn remark<'a>(path: &RepoPath, what: &str, texts: impl Iterator<Item = &'a [u8]>) -> Option<Left> {
+    Some(Left { path: path.clone(), line: None, reason: format!("{what}: {}", quoted(texts)?) })
 }
 
 impl Count<'_> {
+    pub fn lookalikes(&self, path: &RepoPath) -> Lookalikes {
+        let mut taken_by = BTreeMap::<_, Vec<_>>::new();
+        for (op, text) in self.taken_by.iter().filter(|(_, text)| is_worded(text)) {
+            taken_by.entry(*op).or_default().push(counted(text).to_vec());
+        }
+        Lookalikes { path: path.clone(), within: self.remarks(path), copied: self.copied.clone(), taken_by }
+    }
+
     pub fn remarks(&self, path: &RepoPath) -> Vec<Left> {
-        let [older, newer, missed, missed_before] =
-            [&self.older, &self.newer, &self.missed, &self.missed_before]
+        let [older, newer, missed, missed_before, beside] =
+            [&self.older, &self.newer, &self.missed, &self.missed_before, &self.beside]
                 .map(|texts| FxHashSet::from_iter(texts.iter().map(|it| counted(it))));
         let is_missed = |text: &[u8]| missed.contains(text) || missed_before.contains(text);
         // A `}` says something only if it was taken away alone, and not with a block.
@@ -41,10 +128,12 @@ impl Count<'_> {
             |text: &[u8]| is_worded(text) || is_alone && !text.is_empty() && missed.contains(text);
         let remark = |what: &str, among: &[&[u8]], is_odd: &dyn Fn(&[u8]) -> bool| {
             let odd = among.iter().map(|it| counted(it)).filter(|it| is_odd(it) && is_telling(it));
-            Some(Left { path: path.clone(), line: None, reason: format!("{what}: {}", quoted(odd)?) })
+            remark(path, what, odd)
         };
         // A text that the file has had in other places all along is no sign of anything.
-        let is_twice = |text: &[u8]| newer.contains(text) && (is_missed(text) || !older.contains(text));
+        let is_twice = |text: &[u8]| {
+            newer.contains(text) && (is_missed(text) || beside.contains(text) || !older.contains(text))
+        };
         let remarks = [
             remark("there twice now, as another edit has written the same", &self.placed, &is_twice),
             remark("back, although an equal line was removed or undone", &self.placed, &|text| {
@@ -53,6 +142,11 @@ impl Count<'_> {
             remark("still there, as another edit has moved it or written it again", &self.newer, &|text| {
                 missed.contains(text)
             }),
+            remark(
+                "gone now, as it had been moved to a place that has since been changed",
+                &self.stranded,
+                &|_| true,
+            ),
         ];
         remarks.into_iter().flatten().collect()
     }

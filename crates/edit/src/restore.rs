@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::{EditId, Gone, Mode, Piece, Source, SourceIx, Span, split_lines};
+use ogv_core::{EditId, Gone, Mode, OpId, Piece, Signed, Source, SourceIx, Span, split_lines};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::anchors::anchors;
+use crate::count::counted;
 use crate::ledger::{Ledger, Net, Request, Tally, Void, gap_makers};
 use crate::line::{Line, LineId, ending, finished, ids, is_same_text, join, run_of};
-use crate::lookalikes::Count;
+use crate::lookalikes::{Count, Lookalikes};
 use crate::order::{Order, Place};
 use crate::rewrite::Rewrite;
 use crate::struck::with_struck;
@@ -23,7 +24,7 @@ pub(crate) struct Restored<'a> {
     /// Each with the edit that stood in the way, if one did.
     pub left: Vec<(Left, Option<Source>)>,
     /// What does not add up in the result, although nothing is left for it.
-    pub lookalikes: Vec<Left>,
+    pub lookalikes: Lookalikes,
     /// Whether something is left because it has since been changed.
     pub is_rewritten: bool,
     /// Whether no line remains.
@@ -39,14 +40,20 @@ pub(crate) struct Restored<'a> {
 impl<'a> Request<'a> {
     /// The bytes of an edit's lines, if its operation is at hand. Those of a copy or a blob are empty.
     pub fn lines_of(&self, source: SourceIx) -> Option<Vec<&'a [u8]>> {
-        let EditId { op, index } = self.view.source(source).edit;
-        let edit = self.operations.get(&op)?.op.edits().get(index as usize)?;
-        let lines = edit.pieces().flat_map(|piece| match piece {
-            Piece::Text(text) => Vec::from_iter(split_lines(text)),
-            other => vec![&[][..]; other.line_count() as usize],
-        });
-        Some(lines.collect())
+        lines_in(self.operations, self.view.source(source).edit)
     }
+}
+
+pub(crate) fn lines_in(
+    operations: &BTreeMap<OpId, Signed>,
+    EditId { op, index }: EditId,
+) -> Option<Vec<&[u8]>> {
+    let edit = operations.get(&op)?.op.edits().get(index as usize)?;
+    let lines = edit.pieces().flat_map(|piece| match piece {
+        Piece::Text(text) => Vec::from_iter(split_lines(text)),
+        other => vec![&[][..]; other.line_count() as usize],
+    });
+    Some(lines.collect())
 }
 
 /// A line, what is left there, and the edit that stood in the way.
@@ -205,7 +212,7 @@ pub(crate) fn restore(request: Request) -> Restored {
 
     let mut placed = work.in_order();
     work.put_around(&mut placed, &typed_back);
-    let lookalikes = work.count(&whenever).remarks(&view.last_entry.path);
+    let lookalikes = work.count(&whenever).lookalikes(&view.last_entry.path);
     let usual = if trace.gone.iter().any(|gone| gone.is_crlf) { &b"\r\n"[..] } else { b"\n" };
     let are_void = FxHashSet::from_iter(after.void.iter().map(|it| std::ptr::from_ref::<Net>(it.hunk)));
     let lifted = before.void.iter().filter(|it| !are_void.contains(&std::ptr::from_ref(it.hunk)));
@@ -430,6 +437,16 @@ impl<'a, 'l, 'g> Restoring<'a, 'l, 'g> {
         }
     }
 
+    /// The lines that have been put where an edit has removed some, and that stay.
+    fn written_at(&self, (gap, by): (u32, SourceIx)) -> Vec<(usize, &'l Line<'a>)> {
+        let is_newer = |(_, line): &(usize, &Line)| self.came_after(line, by);
+        let staying = |at: usize| self.stays[at].then(|| (at, &self.standing[at]));
+        let mut newer = Vec::from_iter((0..gap as usize).rev().filter_map(staying).take_while(is_newer));
+        newer.reverse();
+        newer.extend((gap as usize..self.standing.len()).filter_map(staying).take_while(is_newer));
+        newer
+    }
+
     /// The texts of the result, beside those of the undone lines that others had taken out already.
     fn count(&self, voids: &Voids) -> Count<'_> {
         let (Request { view, targets, .. }, mut count) = (self.request, Count::default());
@@ -464,7 +481,14 @@ impl<'a, 'l, 'g> Restoring<'a, 'l, 'g> {
             };
             let lines =
                 edits.entry(source).or_insert_with(|| self.request.lines_of(source).unwrap_or_default());
-            texts.extend(lines.get(number as usize));
+            let text = lines.get(number as usize).copied();
+            texts.extend(text);
+            if self.coming.contains(&at) {
+                count.copied.entry(view.source(source).edit).or_default().push(number);
+            } else if targets.contains(&id.0.op) {
+                let remover = view.source(*taken_out.get(&id).unwrap_or(&gone.by)).edit.op;
+                count.taken_by.extend(text.map(|it| (remover, it)));
+            }
             removers.extend(taken_out.get(&id).into_iter().chain([&gone.by]));
         }
         // Such a line still stands if its remover was undone, and counts again from now on.
@@ -487,6 +511,30 @@ impl<'a, 'l, 'g> Restoring<'a, 'l, 'g> {
             let mut since = first.into_iter().chain(first_applied.map(|it| it.1));
             let is_newer = is_of_a_remover || since.any(|it| self.came_after(line, it));
             if is_newer { &mut count.newer } else { &mut count.older }.push(&line.text);
+        }
+        // The redo of a move takes a line from its old place, also if it stays out of the new one.
+        let formerly = Voids::of_all(self.request.earlier, &BTreeSet::new());
+        let is_owed = |id: &LineId| {
+            formerly.undone_at(id.0.op).is_some()
+                && voids.undone_at(id.0.op).is_none()
+                && !returning.contains(id)
+                && !self.ledger.standing.contains_key(id)
+        };
+        let owed = self.ghosts_of.iter().filter(|(id, _)| is_owed(id)).map(|(_, all)| self.last(all));
+        let owed = self.texts(&Vec::from_iter(owed)).unwrap_or_default();
+        let mut owed = FxHashSet::from_iter(owed.into_iter().map(counted));
+        for text in count.placed.iter().chain(&count.newer) {
+            owed.remove(counted(text));
+        }
+        let going = self.standing.iter().zip(&self.stays).filter(|(_, stays)| !**stays);
+        count.stranded.extend(going.map(|it| &it.0.text[..]).filter(|it| owed.contains(counted(it))));
+        let removal = |at: &usize| (self.ghosts[*at].1.at, self.ghosts[*at].1.by);
+        let coming = Vec::from_iter(self.coming.iter().copied());
+        for stretch in coming.chunk_by(|a, b| removal(a) == removal(b)) {
+            let newer = self.written_at(removal(&stretch[0]));
+            let texts = (!newer.is_empty()).then(|| self.texts(stretch)).flatten().unwrap_or_default();
+            let texts = FxHashSet::from_iter(texts.into_iter().map(counted));
+            count.beside.extend(newer.iter().map(|it| counted(&it.1.text)).filter(|it| texts.contains(it)));
         }
         count
     }
@@ -536,12 +584,7 @@ impl<'a, 'l, 'g> Restoring<'a, 'l, 'g> {
         for stretch in
             ghosts.chunk_by(|a, b| removal(a) == removal(b)).filter(|it| disturbed.contains(&removal(&it[0])))
         {
-            let (gap, by) = removal(&stretch[0]);
-            let is_newer = |(_, line): &(usize, &Line)| self.came_after(line, by);
-            let staying = |at: usize| self.stays[at].then(|| (at, &self.standing[at]));
-            let mut newer = Vec::from_iter((0..gap as usize).rev().filter_map(staying).take_while(is_newer));
-            newer.reverse();
-            newer.extend((gap as usize..self.standing.len()).filter_map(staying).take_while(is_newer));
+            let mut newer = self.written_at(removal(&stretch[0]));
             newer.retain(|(at, _)| !paired.contains(at));
             let Some(texts) = (!newer.is_empty()).then(|| self.texts(stretch)).flatten() else { continue };
             let is_same = |line: &Line, text: &[u8]| !text.is_empty() && is_same_text(&line.text, text);

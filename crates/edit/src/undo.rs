@@ -326,10 +326,17 @@ impl Draft {
     }
 
     /// Adds to an undo's account what does not add up in its files. Until then, that lists only what it has left.
-    pub fn name_lookalikes(&mut self) {
-        let found = std::mem::take(&mut self.lookalikes).into_iter();
-        let found = found.filter(|(file, _)| self.targets.contains_key(file)).flat_map(|(_, all)| all);
-        self.account.left.extend(found.map(|it| (it, None)));
+    pub fn name_lookalikes(&mut self, operations: &BTreeMap<OpId, Signed>) {
+        let mut found = std::mem::take(&mut self.lookalikes);
+        found.retain(|file, _| self.targets.contains_key(file));
+        self.account
+            .left
+            .extend(crate::lookalikes::across(&found, operations).into_iter().map(|it| (it, None)));
+    }
+
+    /// The operations that [`Draft::name_lookalikes`] needs.
+    pub fn to_count(&self) -> BTreeSet<OpId> {
+        crate::lookalikes::needed(&self.lookalikes)
     }
 
     /// The files in which an undo would only mark its place.

@@ -60,7 +60,7 @@ impl Branch {
     }
 
     /// The drops and undos among a file's `edits` that give up an edit which a decision among them keeps, each with that
-    /// decision. Their authors cannot have heard of each other.
+    /// decision. Either the two have raced, or an undo has brought one of them back.
     pub fn outvoted(&self, edits: &[WorkEdit]) -> BTreeMap<EditId, OpId> {
         let (mut deciders, mut drops) = (BTreeMap::<EditId, Vec<_>>::new(), Vec::new());
         for work in edits.chunk_by(|a, b| a.id.op == b.id.op) {

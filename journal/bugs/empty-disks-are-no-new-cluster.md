@@ -15,8 +15,13 @@ Area: Backups
 | Note the whole frontier | It would also find disks that are all old, but writes to `/etc` every few seconds. |
 | Take a client's token as proof | Tokens are not signed, so any reader could stop the cluster's writes. |
 
-**Test.** `checks/bugs/tests/backups/seats-that-start-before-their-volumes-take-no-writes.py` and `emptied-server-is-founded-again-only-if-asked.py`.
+**Two holes in the first fix.** The note was written after the group's first pack had been acknowledged, so its writer now waits for it. And a read-only folder never got one. A seat with such a folder refuses an empty
+directory until `--new-disk` has claimed it. That option exits, so that it cannot be left in a service's command.
 
-**Cost.** One small file, written once.
+**Test.** `checks/bugs/tests/backups/seats-that-start-before-their-volumes-take-no-writes.py`, `emptied-server-is-founded-again-only-if-asked.py`, `first-write-waits-for-the-note-of-it.py`,
+`seat-with-a-read-only-folder-founds-nothing-unasked.py` and `token-of-lost-disks-gets-no-empty-tree.py`.
 
-**What is left.** The note is written just after the group's very first pack, not before it is acknowledged. A folder that is read-only, or is copied anew at each start, has none.
+**Cost.** One small file, written once, for which a group's first write waits.
+
+**What is left.** If every folder is copied anew and every disk is empty, no node has anything to go by. Only founding each cluster by a command of its own would close that.
+A group that has saved nothing is new on any disk: its packs then raise the alarm of a loss once the volumes are back. A leaf that hands a group's very first pack to a hub does not wait for the hub's note.

@@ -199,6 +199,11 @@ impl Node {
         self.0.status.own()
     }
 
+    /// See [`Store::set_noted`].
+    pub fn set_noted(&self, noted: Option<Cut>) {
+        self.0.store.set_noted(noted);
+    }
+
     /// See [`Store::next_proof_of_saving`].
     pub async fn next_proof_of_saving(&self, kept: &Cut) -> Cut {
         self.0.store.next_proof_of_saving(kept).await

@@ -24,4 +24,4 @@ use ogv_http as http;
 pub use cluster::{ClusterDir, Founding, Host, Origin, Running, SERVED, check_distinct};
 pub use config::{Config, node_named};
 pub use process::run_until_stopped;
-pub use server::Server;
+pub use server::{Server, take_new_disk};

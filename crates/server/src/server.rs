@@ -41,6 +41,8 @@ impl Server {
         let Secrets { secret, grant, identity } = files::read_secret(&config.folder.join(SECRETS))?;
         let layout = files::read_layout(&config.folder.join(LAYOUT))?;
         let (id, version) = (node_named(&layout.layout, &config.name)?, layout.layout.version);
+        let once_saved = saved::read(&config.folder, &layout.layout)?;
+        saved::check_may_be_new(&config, &layout.layout, id, &once_saved)?;
         let (data, listener) = patiently(|| async {
             anyhow::Ok((
                 data::claim(&config.data, &layout.layout, id)?,
@@ -60,7 +62,6 @@ impl Server {
         let limit = config.memory_mib.map_or(limit, |mib| limit.min(u64::from(mib) << 20));
         let (cache_bytes, work_bytes) = config.memory_shares(limit, &layout.layout, id);
         let tuning = Tuning { cores, cache_bytes, work_bytes: work_bytes as usize, ..Tuning::default() };
-        let once_saved = saved::read(&config.folder, &layout.layout)?;
         let node = Node::start(ogv_node::Config {
             id,
             layout,
@@ -80,6 +81,7 @@ impl Server {
         })
         .await?;
 
+        node.set_noted(Some(once_saved.clone()));
         let mut tasks = JoinSet::new();
         let api = crate::http::Api::new(node.clone(), id, identity.pin()?)?;
         tasks.spawn(listener::serve(listener, Acceptor::new(&identity)?, node.clone(), api));
@@ -102,6 +104,12 @@ impl Server {
             sleep(POLL).await;
         }
     }
+}
+
+/// Makes the data directory this node's, and starts nothing.
+pub fn take_new_disk(config: &Config) -> Result<()> {
+    let layout = files::read_layout(&config.folder.join(LAYOUT))?.layout;
+    data::claim(&config.data, &layout, node_named(&layout, &config.name)?).map(drop)
 }
 
 /// Tries again while what it needs is held by a process that may be dying.

@@ -18,6 +18,9 @@ pub struct Args {
     /// Keep the data here, whatever the configuration says
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
+    /// Take the empty data directory for a new disk, and exit; only a node whose folder is read-only needs this
+    #[arg(long)]
+    new_disk: bool,
     #[command(flatten)]
     overrides: Overrides,
 }
@@ -53,6 +56,12 @@ impl Overrides {
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let mut config = args.overrides.over(Config::load(&args.config)?);
     config.data = args.data.map_or(Ok(config.data), std::path::absolute)?;
+    if args.new_disk {
+        ogv_server::take_new_disk(&config)?;
+        return cx.print(&json!({"data": config.data.to_string_lossy()}), |out| {
+            Ok(writeln!(out, "The disk is this node's. Start it without --new-disk.")?)
+        });
+    }
     match ogv_server::run_until_stopped(config, async |server| announce(server, cx)).await? {}
 }
 

@@ -16,8 +16,8 @@ use ogv_disk::Disk;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tokio::sync::{Notify, Semaphore, oneshot};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::sync::{Notify, Semaphore, oneshot, watch};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::catalog::{Catalog, Kept};
 use crate::labels::Labels;
@@ -61,6 +61,10 @@ pub struct Store {
     /// A write to any log ended.
     written: Notify,
     catalog_due: Arc<Notify>,
+    /// See [`Store::set_noted`].
+    noted: watch::Sender<Option<Cut>>,
+    /// A write waits for that note.
+    note_due: Notify,
     /// The newest version of the layout that any peer has named.
     newest_layout: AtomicU64,
     is_replaced: AtomicBool,
@@ -151,13 +155,15 @@ impl State {
         self.layout.losses().any(|first| first.stream == pack.stream && first.number <= pack.number)
     }
 
+    /// Whether a saved `pack` shows that `group` is not new.
+    fn proves(&self, pack: Position, group: Option<usize>) -> bool {
+        self.layout.group_of(pack.stream) == group && !self.is_given_up(pack)
+    }
+
     /// A saved pack of each group that has one, and whether all have. Those of `kept` stay unless they are given up.
     fn proof_of_saving(&self, kept: &Cut) -> (Cut, bool) {
         let firsts = || kept.iter().chain(self.frontier.iter()).map(|it| Position { number: 1, ..it });
-        let of_group = |&group: &u16| {
-            firsts()
-                .find(|&it| self.layout.group_of(it.stream) == Some(group.into()) && !self.is_given_up(it))
-        };
+        let of_group = |&group: &u16| firsts().find(|&it| self.proves(it, Some(group.into())));
         let found = Vec::from_iter(self.replicas.keys().map(of_group));
         match self.unclaimed {
             Some(_) => (found.iter().flatten().copied().collect(), found.iter().all(Option::is_some)),
@@ -225,6 +231,8 @@ impl Store {
             room: Notify::new(),
             written: Notify::new(),
             catalog_due: Arc::default(),
+            noted: watch::Sender::new(None),
+            note_due: Notify::new(),
             newest_layout: AtomicU64::new(0),
             is_replaced: AtomicBool::new(false),
             has_been_current: AtomicBool::new(false),
@@ -526,8 +534,31 @@ impl Store {
         Ok(position)
     }
 
-    /// Waits until `position` is in the frontier.
+    /// Waits until `position` is in the frontier, and its group is [noted](Store::set_noted) as not new.
     pub async fn saved(&self, position: Position) -> Result<()> {
+        self.in_frontier(position).await?;
+        if self.is_noted(&self.noted.borrow(), position) {
+            return Ok(());
+        }
+        self.note_due.notify_one();
+        let mut notes = self.noted.subscribe();
+        if Box::pin(timeout(PATIENCE, notes.wait_for(|it| self.is_noted(it, position)))).await.is_err() {
+            fail!(
+                NoMajority,
+                "the write is not confirmed, as this node's folder is slow to note it; send it again"
+            );
+        }
+        Ok(())
+    }
+
+    fn is_noted(&self, noted: &Option<Cut>, pack: Position) -> bool {
+        noted.as_ref().is_none_or(|noted| {
+            let state = self.state.lock();
+            noted.iter().any(|it| state.proves(it, state.layout.group_of(pack.stream)))
+        })
+    }
+
+    async fn in_frontier(&self, position: Position) -> Result<()> {
         let (sender, saved) = oneshot::channel();
         {
             let mut state = self.state.lock();
@@ -587,6 +618,11 @@ impl Store {
         self.state.lock().frontier.clone()
     }
 
+    /// Says what the next start's [`Config::once_saved`] will be. With `None`, no note is kept, and no write waits for one.
+    pub fn set_noted(&self, noted: Option<Cut>) {
+        self.noted.send_replace(noted);
+    }
+
     /// Waits until `kept` is out of date as the next start's [`Config::once_saved`], and gives what should replace it.
     pub async fn next_proof_of_saving(&self, kept: &Cut) -> Cut {
         loop {
@@ -596,7 +632,7 @@ impl Store {
                 return proof;
             }
             // A new layout can give a pack up, or bring a group.
-            if has_all { sleep(PATIENCE).await } else { _ = timeout(PATIENCE, changed).await }
+            timeout(PATIENCE, if has_all { self.note_due.notified() } else { changed }).await.ok();
         }
     }
 

@@ -196,15 +196,16 @@ impl Client {
         self.job(work, plain)
     }
 
-    /// Reads several whole files, all at one cut. With `missing_ok`, those that are not there are left out.
+    /// Reads several whole files, all at one cut. With `missing_ok`, those that are known not to be there are left out.
     #[pyo3(signature = (paths, *, missing_ok = false))]
     fn read_many(&self, paths: Vec<Place>, missing_ok: bool) -> Job {
         let reads = paths.into_iter().map(|path| (path.target(), Wanted::default())).collect();
         let work = async move |client: ogv_client::Client| {
-            let (client, mut files) = (client.snapshot().await?, Vec::new());
-            for view in client.read_each(reads).await? {
-                if !(missing_ok && view.as_ref().is_err_and(|error| error.code == Code::NotFound)) {
-                    files.push(File::of(&client, Arc::new(view?), client.token()).await?);
+            let is_missing = |error: &ogv_core::Error| client.doubting(error.clone()).code == Code::NotFound;
+            let (exact, mut files) = (client.snapshot().await?, Vec::new());
+            for view in exact.read_each(reads).await? {
+                if !(missing_ok && view.as_ref().is_err_and(is_missing)) {
+                    files.push(File::of(&exact, Arc::new(view?), exact.token()).await?);
                 }
             }
             Ok(files)
@@ -233,10 +234,14 @@ impl Client {
     #[pyo3(signature = (since = None, until = None, *, path = None))]
     fn diff(&self, since: Option<String>, until: Option<String>, path: Option<Place>) -> Job {
         let work = async move |client: ogv_client::Client| {
-            let new = if let Some(until) = until { client.at_named(&until).await? } else { client.clone() };
+            let new = if let Some(until) = &until { client.at_named(until).await? } else { client.clone() };
             let differences = match since {
                 Some(since) => {
-                    new.differences_from(&*client.at_own_tree_of(&since).await?, Place::scope(path)).await?
+                    let old = match until {
+                        Some(_) => client.at_named(&since).await?,
+                        None => client.at_own_tree_of(&since).await?,
+                    };
+                    new.differences_from(&old, Place::scope(path)).await?
                 }
                 None => new.branch_differences(Place::scope(path)).await?,
             };

@@ -1,6 +1,7 @@
 """Main and a release line each have a tag, and Bob has work on a third branch. Each tree is named, and read at each tag,
 by Python, HTTP and the command line.
-Wrong: another tree is shown than the one that was named. Right: main's tag gives the cut, and another branch's is refused."""
+Wrong: another tree is shown than the one that was named. Right: main's tag gives the cut, also at both ends of a diff,
+and another branch's is refused."""
 
 from desk import *
 
@@ -33,4 +34,7 @@ wanted = {
     ("nowhere", "of-main"): None,
 }
 wrong = {case: got for case, text in wanted.items() if (got := read(*case)) != {text}}
-verdict(not wrong, wrong)
+ada.on("work").land(ogv.create("g", "later\n"), message="Add"), ada.tag("later")
+between = cli("diff", "--from", "of-main", "--to", "later", "--branch", "work")["files"]
+diffs = [it["path"] for it in between], [it.after.path for it in ada.on("work").diff("of-main", "later")]
+verdict(not wrong and diffs == (["g"], ["g"]), wrong, diffs)

@@ -1,4 +1,4 @@
-"""The west is cut off, and Ada lands a file in the east. Bob asks for it in the west, by Python and MCP, and for her operation by HTTP.
+"""The west is cut off, and Ada lands a file in the east. Bob asks for it in the west, by Python, MCP and a search, and for her operation by HTTP.
 Wrong: any says `not_found`, for good. Right: each error is retryable. After the heal, what is not there is `not_found` again."""
 
 import warnings
@@ -27,8 +27,13 @@ os.environ["OGV_HOME"] = str(ROOT / "bobs-home")
 mcp = desk.Mcp("--url", c.url("west-1"), "--key", ROOT / "bob.key")
 got = {
     "python": code_of(lambda: bob.read("new")),
+    "missing_ok": code_of(lambda: bob.read_many(["old", "new"], missing_ok=True)),
     "python at": code_of(lambda: bob.at(op)),
     "mcp": "unavailable" if "unavailable (retryable)" in mcp("read", path="new") else "not_found",
+    **{
+        search: {75: "unavailable"}.get(execute(search, "new", "--url", c.url("west-1"), who="bob").returncode)
+        for search in ("grep", "find")
+    },
     "http": Http(c, "bob", "west-1")("list", at=op)["error"]["code"],
 }
 exact = code_of(lambda: bob.at(bob.token).read("new"))

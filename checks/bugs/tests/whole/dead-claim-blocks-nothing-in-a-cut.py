@@ -32,7 +32,7 @@ def voids():
 
 
 def has_landed(n):
-    return bob.latest() and bob.read_many([f"{n}/2"], missing_ok=True)
+    return bob.at(bob.latest()).read_many([f"{n}/2"], missing_ok=True)
 
 
 for n in range(10):

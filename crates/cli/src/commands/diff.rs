@@ -11,7 +11,7 @@ use serde_json::json;
 
 use crate::context::Context;
 use crate::describe::joined;
-use crate::options::BranchArgs;
+use crate::options::{BranchArgs, at_cut, from_cut};
 use crate::output::{Safe, warn};
 use crate::patch::{self, FileDiff};
 
@@ -45,12 +45,11 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let files = match &args.from {
         Some(from) => {
             let client = on.aim(cx.connect_latest().await?, cx)?;
-            let to = if let Some(to) = &args.to {
-                crate::options::at_cut(&client, to).await?
-            } else {
-                client.at(client.token())
+            let (from, to) = match &args.to {
+                Some(to) => (at_cut(&client, from).await?, at_cut(&client, to).await?),
+                None => (from_cut(&client, from).await?, client.at(client.token())),
             };
-            between(&*crate::options::from_cut(&client, from).await?, &to, scopes).await?
+            between(&from, &to, scopes).await?
         }
         None if on.branch.is_some() => {
             let client = on.aim(cx.connect_latest().await?, cx)?;

@@ -139,7 +139,11 @@ pub async fn print_all(
     if skipped.len() > NAMED && !cx.json {
         output::warn(&format!("nor were {} more files; --json lists them", skipped.len() - NAMED));
     }
-    if is_empty { Err(NothingFound.into()) } else { Ok(()) }
+    match is_empty {
+        true if client.is_complete() => Err(NothingFound.into()),
+        true => Err(client.live().doubting(ogv_core::error!(NotFound, "nothing matches")).into()),
+        false => Ok(()),
+    }
 }
 
 fn without_newline(line: &[u8]) -> &[u8] {

@@ -145,6 +145,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A new file follows a directory that Git has moved](a-new-file-follows-gits-move.md)
 - [A rename on a side branch](a-rename-on-a-side-branch.md)
 - [Git's revert on a busy file](a-revert-on-a-busy-file.md)
+- [A keep of Git's side took earlier edits for later ones](a-scaffold-names-one-rival.md)
 - [A side branch makes no second copy of a file that people have renamed](a-side-branch-and-a-file-that-people-renamed.md)
 - [A tag that Git has moved](a-tag-that-git-has-moved.md)
 - [A merged export is matched to its own files although their paths were reused](an-exports-files-under-reused-paths.md)

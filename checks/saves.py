@@ -36,6 +36,8 @@ class Run:
         self.ours, self.theirs = scratch / "ours", scratch / "theirs"
         self.counts: Counter[str] = Counter()
         self.sync_s = 0.05
+        # The lines of this round's saves that wrote over what a sync had brought.
+        self.stale: set[str] = set()
         (scratch / "base/d").mkdir(parents=True)
         for number in range(FILES):
             (scratch / f"base/d/{number}").write_text("".join(f"base {number} {at}\n" for at in range(5)))
@@ -75,7 +77,9 @@ class Run:
             return
         if LIBC.renameat2(AT_FDCWD, bytes(spare), AT_FDCWD, bytes(file), RENAME_EXCHANGE) == 0:
             self.expected.add(line)
-            self.expected -= set(spare.read_text().splitlines()) - set(text.splitlines())
+            if replaced := set(spare.read_text().splitlines()) - set(text.splitlines()):
+                self.expected -= replaced
+                self.stale.add(line)
             self.counts["saves"] += 1
         spare.unlink()
 
@@ -101,7 +105,11 @@ class Run:
         left = self.run(self.ours, "sync")["left"]
         assert not left, left
         self.check(self.ours)
-        self.run(self.ours, "land", "-m", "Ours")
+        # A stale save lands only if its file is named. No other file may be taken for one.
+        stale = [file for file in files(self.ours) if self.stale & set(file.read_text().splitlines())]
+        self.run(self.ours, "land", "-m", "Ours", ".", *(f"d/{file.name}" for file in stale))
+        self.counts["stale saves"] += len(stale)
+        self.stale.clear()
         self.run(self.theirs, "sync")
         self.check(self.theirs)
 

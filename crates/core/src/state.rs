@@ -90,6 +90,8 @@ pub enum WantedConflicts {
         id: ConflictId,
         first: Vec<OpId>,
     },
+    /// No conflict, but the texts that these edits remove and add, in [`Trace::exchanges`]. Any cut that has them gives the same.
+    Exchanges(Vec<EditId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -129,7 +131,7 @@ pub struct FileView {
     /// By ascending id. Only the first, if together they have more than 100,000 contenders.
     pub conflicts: Vec<Conflict>,
     pub fates: Vec<(EditId, Fate)>,
-    /// Only for [`WantedConflicts::Undoing`].
+    /// Only for [`WantedConflicts::Undoing`] and [`WantedConflicts::Exchanges`].
     pub trace: Option<Box<Trace>>,
 }
 

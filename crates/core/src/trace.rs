@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, OpId, SourceIx, Span, TrackKind};
+use crate::{EditId, Entry, OpId, SourceIx, Span, TrackKind};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Trace {
@@ -14,6 +14,16 @@ pub struct Trace {
     pub gone: Vec<Gone>,
     /// The names that the file has had, from the one before the first of those edits to the one that it has.
     pub names: Vec<Named>,
+    /// Only for [`Exchanges`](crate::WantedConflicts::Exchanges), which has nothing else: the hunks of each edit. One that is
+    /// too large, malformed or not on the content track is left out.
+    pub exchanges: Vec<(EditId, Vec<Exchanged>)>,
+}
+
+/// The texts of one hunk, each as runs of whole lines. A blob has none.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Exchanged {
+    pub removed: Vec<Bytes>,
+    pub added: Vec<Bytes>,
 }
 
 impl Trace {

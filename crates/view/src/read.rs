@@ -156,8 +156,10 @@ impl View {
                 None => return Ok(None),
                 Some(Looked::Image(view, at)) => (at, view),
                 Some(Looked::Track(seen)) => {
-                    let is_survey =
-                        !matches!(wanted.conflicts, WantedConflicts::None | WantedConflicts::Own(_));
+                    let is_survey = !matches!(
+                        wanted.conflicts,
+                        WantedConflicts::None | WantedConflicts::Own(_) | WantedConflicts::Exchanges(_)
+                    );
                     if effort == Effort::Quick
                         && is_survey
                         && (seen.state().open_conflicts()? > QUICK_CONFLICTS

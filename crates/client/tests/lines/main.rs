@@ -7,6 +7,7 @@ mod calls;
 mod decisions;
 mod detours;
 mod evictions;
+mod exchanges;
 mod guards;
 mod lists;
 mod lost_undos;

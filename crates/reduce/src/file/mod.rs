@@ -144,6 +144,7 @@ impl<'a> Reading<'a> {
             firm: self.naming.applied() && (self.naming.is_claimed() || self.naming.firm_keepers > 0),
             trace: match &wanted.conflicts {
                 WantedConflicts::Undoing(ops) => Some(self.trace(ops, &mut sources)?.into()),
+                WantedConflicts::Exchanges(edits) => Some(self.content.exchanges(edits)?.into()),
                 _ => None,
             },
             carried: sources.carried,

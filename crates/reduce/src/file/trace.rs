@@ -3,14 +3,19 @@
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 
-use ogv_core::{Dropped, Named, OpId, Result, Span, Trace, Traced, TracedHunk, TrackKind};
+use bytes::Bytes;
+use ogv_core::{Dropped, EditId, Exchanged, Named, OpId, Result, Span, Trace, Traced, TracedHunk, TrackKind};
 
 use super::Reading;
 use super::gone::{Follower, LineId};
 use super::reader::{Reader, Sources};
 use crate::track::Lookup;
-use crate::track::record::{CREATE, Hunk, Line, Record, Ref, extend_spans};
+use crate::track::record::{CREATE, Hunk, Line, Record, Ref, Standing, extend_spans};
 use crate::{Map, Set};
+
+/// One answer has no more lines of exchanges, and no more of their bytes.
+const EXCHANGED_LINES: usize = 100_000;
+const EXCHANGED_BYTES: usize = 4 << 20;
 
 impl Reading<'_> {
     pub fn trace(&mut self, ops: &[OpId], sources: &mut Sources) -> Result<Trace> {
@@ -66,6 +71,41 @@ impl Reading<'_> {
 }
 
 impl Reader<'_> {
+    pub fn exchanges(&mut self, edits: &[EditId]) -> Result<Trace> {
+        let (mut trace, mut lines, mut bytes) = (Trace::default(), 0, 0);
+        for &id in edits {
+            let Some(edit) = self.track.records.find(id, self.archive)? else { continue };
+            let (record, mut hunks) = (self.record(edit)?, Vec::new());
+            lines += record.shape.spends.iter().map(|it| it.count as usize).sum::<usize>();
+            lines += record.shape.hunks.iter().map(|it| it.lines as usize).sum::<usize>();
+            if record.malformed() || record.standing == Standing::Rewound || lines > EXCHANGED_LINES {
+                continue;
+            }
+            for (index, hunk) in record.shape.hunks.iter().enumerate() {
+                let (mut removed, first) = (Vec::new(), hunk.first_gap - index as u32);
+                for Line { origin: (edit, start), .. } in self.removed_by(&record, hunk)? {
+                    extend_spans(&mut removed, Span { edit, start, count: 1 });
+                }
+                let mut texts = [Vec::new(), Vec::new()];
+                let added = Vec::from_iter(record.shape.origins(first..first + hunk.lines));
+                for (texts, spans) in texts.iter_mut().zip([removed, added]) {
+                    for span in spans {
+                        let text = self.text(span)?;
+                        bytes += text.len();
+                        if bytes > EXCHANGED_BYTES {
+                            return Ok(trace);
+                        }
+                        texts.push(Bytes::copy_from_slice(text));
+                    }
+                }
+                let [removed, added] = texts;
+                hunks.push(Exchanged { removed, added });
+            }
+            trace.exchanges.push((id, hunks));
+        }
+        Ok(trace)
+    }
+
     /// The applied edits of `ops`, and the others that a decision took, each with that decision and before it.
     fn traced(&mut self, ops: &[OpId]) -> Result<Vec<(Ref, Option<Ref>)>> {
         let (mut found, mut drops) = (BTreeSet::new(), BTreeSet::new());

@@ -125,7 +125,7 @@ impl Running {
         for (id, disk) in (0..).zip(disks) {
             let (commit_interval, audit_interval) = (Duration::from_secs(1), Duration::from_secs(2));
             let node = Node::start(Config {
-                once_saved: Default::default(),
+                is_new_disk: true,
                 id: NodeId(id.into()),
                 layout: layout.clone(),
                 secret: [0; 32],

@@ -4,24 +4,26 @@ Area: Backups
 
 **Found by** a tester of storage. All seats started on empty mount points, served an empty tree, and acknowledged a land that was gone once the volumes were back.
 
-**Cause.** Only the data directory knew that the cluster had ever run.
+**Cause.** A start took the lack of any evidence for proof that the group was new.
 
-**Fix.** A node notes the first pack of one stream of each group in its folder. A start takes that as saved. If no holder has it, that is a lost pack, with the alarm, the refusals and the way out that any has.
+**Fix.** Only an admin's word founds a group: `ogv node --new-disk` marks a data directory and exits, and a group begins on most seats' marks. Any other empty disk waits for a holder that knows of that beginning.
+The mark is on the volume, so it is missing just when the volume is. `serve` and `cluster up` make it as they create the repository, and `plan` does not, since a copy of the folder would carry it.
+
+**The first fix was wrong,** and took two rounds. Each node noted a saved pack in its folder, `saved.toml` (`1cd1b3a1`, `f17ccd9f`). That kept the guess, and only added evidence against it, so each place without the evidence was a hole:
+the group's first write, a leaf that did not wait for its hub's note, a read-only folder, a fresh copy of the folders, the first start after 0.5, and a group that had saved nothing. The note, and the wait for it on the way of every write, are gone.
 
 | Option | Why not |
 |---|---|
-| Refuse to start on an empty directory without an option | One replaced disk, which is common and safe, would need a person. |
-| A flag that the node has run | It needs its own alarm and its own way to start afresh. And a second start on the empty directory must still see it. |
-| Note the whole frontier | It would also find disks that are all old, but writes to `/etc` every few seconds. |
+| Refuse any empty directory without an option | One replaced disk, which is common and safe, would need a person. |
+| One marked seat founds the group | The other two could be on their mount points, and are a majority. |
+| Ask for marks whenever most seats are empty | A lost region with `regional` placement comes back from its copies today, with no person. |
+| A `cluster init` that calls the running nodes | It is one command and not one a machine, but it founds on whatever they have started on, and needs a call that a `starting` node answers. |
+| A flag in the layout | The layout is in every copy of the folder. |
 | Take a client's token as proof | Tokens are not signed, so any reader could stop the cluster's writes. |
 
-**Two holes in the first fix.** The note was written after the group's first pack had been acknowledged, so its writer now waits for it. And a read-only folder never got one. A seat with such a folder refuses an empty
-directory until `--new-disk` has claimed it. That option exits, so that it cannot be left in a service's command.
+**Test.** `crates/store/tests/store/founding.rs`, and in `checks/bugs/tests/backups`: `seats-that-start-before-their-volumes-take-no-writes.py`, `seats-with-fresh-folders-take-no-write-on-empty-disks.py`, `emptied-server-is-founded-again-only-if-asked.py`,
+`server-that-has-saved-nothing-takes-no-write-on-an-empty-disk.py`, `seat-with-a-read-only-folder-founds-nothing-unasked.py` and `token-of-lost-disks-gets-no-empty-tree.py`.
 
-**Test.** `checks/bugs/tests/backups/seats-that-start-before-their-volumes-take-no-writes.py`, `emptied-server-is-founded-again-only-if-asked.py`, `first-write-waits-for-the-note-of-it.py`,
-`seat-with-a-read-only-folder-founds-nothing-unasked.py` and `token-of-lost-disks-gets-no-empty-tree.py`.
+**Cost.** One more step when a machine is set up.
 
-**Cost.** One small file, written once, for which a group's first write waits.
-
-**What is left.** If every folder is copied anew and every disk is empty, no node has anything to go by. Only founding each cluster by a command of its own would close that.
-A group that has saved nothing is new on any disk: its packs then raise the alarm of a loss once the volumes are back. A leaf that hands a group's very first pack to a hub does not wait for the hub's note.
+**What is left.** Seats on their mount points beside a holder that has the packs copy from it, as lost disks do. Mounting most seats' volumes after that is putting back old disks, which is beyond the promise.

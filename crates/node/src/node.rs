@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ogv_core::api::{News, NodeStatus, Request, Response};
-use ogv_core::{Cut, NodeId, PublicKey, ReceiptKey, Result, Signed, SignedLayout};
+use ogv_core::{NodeId, PublicKey, ReceiptKey, Result, Signed, SignedLayout};
 use ogv_disk::Disk;
 use ogv_net::{Budget, Connection, Network};
 use ogv_store::Store;
@@ -39,8 +39,8 @@ pub struct Config {
     pub clock: WallClock,
     /// An operation that grants [`node_grant`](crate::node_grant). It is saved when a node first has to sign.
     pub grant: Option<Bytes>,
-    /// See [`ogv_store::Config::once_saved`].
-    pub once_saved: Cut,
+    /// See [`ogv_store::Config::is_new_disk`].
+    pub is_new_disk: bool,
 }
 
 pub struct Node(Arc<Service>);
@@ -49,7 +49,7 @@ impl Node {
     /// Starts the node's tasks, and returns before it has caught up.
     #[ogv_core::boxed]
     pub async fn start(config: Config) -> Result<Arc<Node>> {
-        let Config { id, layout, secret, disk, network, seed, tuning, gauges, clock, grant, once_saved } =
+        let Config { id, layout, secret, disk, network, seed, tuning, gauges, clock, grant, is_new_disk } =
             config;
         let clock = Arc::new(Clock::new(clock));
         let mut random = StdRng::from_seed(seed);
@@ -67,7 +67,7 @@ impl Node {
             disk: disk.clone(),
             peers: peers.clone(),
             seed: random.r#gen(),
-            once_saved,
+            is_new_disk,
         };
         let store = Store::start_tuned(store, tuning.store)?;
         let membership = Arc::new(Membership::new(peers.clone(), store.clone(), disk.clone()));
@@ -197,16 +197,6 @@ impl Node {
 
     pub fn status(&self) -> NodeStatus {
         self.0.status.own()
-    }
-
-    /// See [`Store::set_noted`].
-    pub fn set_noted(&self, noted: Option<Cut>) {
-        self.0.store.set_noted(noted);
-    }
-
-    /// See [`Store::next_proof_of_saving`].
-    pub async fn next_proof_of_saving(&self, kept: &Cut) -> Cut {
-        self.0.store.next_proof_of_saving(kept).await
     }
 
     /// The memory for work in hand.

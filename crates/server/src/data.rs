@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::files;
 
 pub const OWNER: &str = "owner.toml";
+/// An empty file, which no start of a node writes.
+const NEW_DISK: &str = "new-disk";
 /// A process that is ending may close thousands of connections before it lets go of the directory.
 const LOCK_WAIT: Duration = Duration::from_secs(2);
 
@@ -48,6 +50,16 @@ pub fn claim(directory: &Path, layout: &Layout, id: NodeId) -> Result<File> {
             fail!(WrongRepository, "{shown} holds the data of another cluster, {}; {advice}", found.cluster)
         }
     }
+}
+
+/// Claims the directory, and notes that it is no stand-in for a volume that is not mounted.
+pub fn call_new(directory: &Path, layout: &Layout, id: NodeId) -> Result<()> {
+    let _claim = claim(directory, layout, id)?;
+    files::write(&directory.join(NEW_DISK), &[])
+}
+
+pub fn is_called_new(directory: &Path) -> Result<bool> {
+    Ok(directory.join(NEW_DISK).try_exists()?)
 }
 
 /// Whether a node has ever run on this directory. It keeps its layout there from its first start.

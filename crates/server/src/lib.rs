@@ -12,7 +12,6 @@ mod monitor;
 #[cfg(not(feature = "http"))]
 mod no_http;
 mod process;
-mod saved;
 mod server;
 pub mod testing;
 
@@ -21,7 +20,7 @@ use no_http as http;
 #[cfg(feature = "http")]
 use ogv_http as http;
 
-pub use cluster::{ClusterDir, Founding, Host, Origin, Running, SERVED, check_distinct};
+pub use cluster::{ClusterDir, Founding, Host, Origin, Runner, Running, SERVED, check_distinct};
 pub use config::{Config, node_named};
 pub use process::run_until_stopped;
 pub use server::{Server, take_new_disk};

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::config::{LAYOUT, SECRETS, Secrets};
 use crate::gauges::Gauges;
-use crate::{Config, data, files, listener, memory, monitor, node_named, saved};
+use crate::{Config, data, files, listener, memory, monitor, node_named};
 
 /// How long to wait for a killed process to let go of its directory and ports.
 const HANDOVER: Duration = Duration::from_secs(2);
@@ -41,8 +41,6 @@ impl Server {
         let Secrets { secret, grant, identity } = files::read_secret(&config.folder.join(SECRETS))?;
         let layout = files::read_layout(&config.folder.join(LAYOUT))?;
         let (id, version) = (node_named(&layout.layout, &config.name)?, layout.layout.version);
-        let once_saved = saved::read(&config.folder, &layout.layout)?;
-        saved::check_may_be_new(&config, &layout.layout, id, &once_saved)?;
         let (data, listener) = patiently(|| async {
             anyhow::Ok((
                 data::claim(&config.data, &layout.layout, id)?,
@@ -72,7 +70,7 @@ impl Server {
                 .context("the grant in secrets.toml is damaged")?
                 .map(Into::into),
             disk: Arc::new(RealDisk::anchored(&config.data, data::OWNER)?),
-            once_saved: once_saved.clone(),
+            is_new_disk: data::is_called_new(&config.data)?,
             network: if config.local { Arc::new(faults.clone()) } else { tls },
             seed: rand::random(),
             tuning,
@@ -81,12 +79,10 @@ impl Server {
         })
         .await?;
 
-        node.set_noted(Some(once_saved.clone()));
         let mut tasks = JoinSet::new();
         let api = crate::http::Api::new(node.clone(), id, identity.pin()?)?;
         tasks.spawn(listener::serve(listener, Acceptor::new(&identity)?, node.clone(), api));
         tasks.spawn(keep_layout(node.clone(), config.folder.join(LAYOUT), version));
-        tasks.spawn(saved::keep(node.clone(), config.folder.clone(), once_saved));
         tasks.spawn(memory::keep_within(limit as usize, node.budget()));
         let mut monitor = None;
         if let Some(address) = &config.monitor {
@@ -106,10 +102,10 @@ impl Server {
     }
 }
 
-/// Makes the data directory this node's, and starts nothing.
+/// Makes the data directory this node's, as one on which a group may be founded, and starts nothing.
 pub fn take_new_disk(config: &Config) -> Result<()> {
     let layout = files::read_layout(&config.folder.join(LAYOUT))?.layout;
-    data::claim(&config.data, &layout, node_named(&layout, &config.name)?).map(drop)
+    data::call_new(&config.data, &layout, node_named(&layout, &config.name)?)
 }
 
 /// Tries again while what it needs is held by a process that may be dying.

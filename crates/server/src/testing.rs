@@ -4,7 +4,7 @@ use anyhow::Result;
 use ogv_core::{Placement, SecretKey};
 use tempfile::TempDir;
 
-use crate::{ClusterDir, Config, Founding, Host, Origin, Server};
+use crate::{ClusterDir, Config, Founding, Host, Origin, Runner, Server};
 
 /// One node, with real TLS and a temporary directory. Its admin is called `admin`.
 pub struct TestServer {
@@ -28,7 +28,7 @@ impl TestServer {
             placement: Placement::Global,
             outlive: Default::default(),
             hosts,
-            local: false,
+            runner: Runner::Here,
         };
         let cluster = ClusterDir::found(dir.path(), founding).await?;
         let server = Server::start(Config::load(&cluster.folder(&name))?).await?;

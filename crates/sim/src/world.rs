@@ -220,7 +220,7 @@ impl World {
         let grant = ogv_core::Body::Grant(ogv_node::node_grant(&self.genesis.id.0));
         let grant = Operation::new(self.genesis.id, self.genesis.id, 0, grant, &[]);
         let config = ogv_node::Config {
-            once_saved: Default::default(),
+            is_new_disk: true,
             id,
             layout: (*layouts.choose(&mut self.rng).expect("the node is in a layout")).clone(),
             secret: self.genesis.id.0,

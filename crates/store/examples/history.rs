@@ -47,7 +47,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         disk,
         peers: Arc::new(Alone),
         seed: rng.r#gen(),
-        once_saved: Default::default(),
+        is_new_disk: true,
     })?;
     while store.health() != Health::Ready {
         tokio::time::sleep(Duration::from_millis(1)).await;

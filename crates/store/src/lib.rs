@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use ogv_core::{Cut, Layout, NodeId, Result};
+use ogv_core::{Layout, NodeId, Result};
 use ogv_disk::Disk;
 pub use replica::AsOf;
 pub use restore::Restorer;
@@ -53,8 +53,8 @@ pub struct Config {
     pub peers: Arc<dyn Peers>,
     /// Fresh randomness, never used for an earlier start.
     pub seed: u64,
-    /// One saved pack of each group, from a note that is not on `disk`. Such a group is not new, however empty its disks.
-    pub once_saved: Cut,
+    /// An admin has said that `disk` is new. Empty disks alone found no group, as they may be volumes that are not mounted.
+    pub is_new_disk: bool,
 }
 
 /// Sizes and periods. Tests shrink them, to reach in a few packs what takes a real store thousands.

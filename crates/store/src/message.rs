@@ -80,6 +80,10 @@ pub struct Report {
     pub voting: bool,
     /// Whether the sender's disk has never been level with the group.
     pub is_blank: bool,
+    /// Whether an admin has called the sender's disk new.
+    pub is_new_disk: bool,
+    /// Whether the sender knows that the group has begun.
+    pub is_founded: bool,
     /// Whether the sender's disk refuses packs that it is to hold.
     pub is_full: bool,
     /// Whether the sender's layout has the group retired.

@@ -21,6 +21,7 @@ keeper = max(wests, key=lambda n: status[n]["metrics"]["store_bytes"])
 c.kill(keeper, *east)
 for node in east:
     shutil.rmtree(c.data(node))
+    call_disks_new(f"{c.dir}/nodes/{node}")
 os.rename(c.data(keeper), ROOT / "disk")
 c.start(keeper, *east)
 if not until(

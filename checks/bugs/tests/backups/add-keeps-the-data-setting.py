@@ -11,6 +11,7 @@ at = ("--url", urls["east-1"], "--timeout", "20")
 for name in urls:
     config = f"{ROOT}/cluster/nodes/{name}/node.toml"
     put(config, get(config).replace('data = "data"', f'data = "{ROOT}/disk-{name}"'))
+call_disks_new(*planned_folders())
 nodes = [start_node(name) for name in urls]
 put(f"{ROOT}/seed/a", "saved\n")
 cli("import", "seed", *at)

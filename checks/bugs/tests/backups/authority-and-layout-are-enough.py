@@ -7,6 +7,7 @@ from clusterlab import *
 names = ["east-1", "west-1", "north-1"]
 put(f"{ROOT}/hosts", "".join(f"{name} {name[:-2]} {address()}\n" for name in names))
 cli("cluster", "plan", "hosts", "--name", "admin")
+call_disks_new(*planned_folders())
 nodes = [
     spawn(OGV, "node", f"{ROOT}/cluster/nodes/{name}", stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     for name in names

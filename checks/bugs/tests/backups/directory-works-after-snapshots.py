@@ -29,6 +29,7 @@ names = ["east-1", "west-1", "north-1", "east-2"]
 put(f"{ROOT}/hosts", "".join(f"{name} {name[:-2]} {address()}\n" for name in names))
 cli("cluster", "plan", "hosts", "--name", "admin")
 shutil.copytree(f"{ROOT}/cluster/nodes", f"{ROOT}/machines")
+call_disks_new(*(ROOT / "machines").iterdir())
 stop(*start_all().values())
 shutil.copytree(f"{ROOT}/machines", f"{ROOT}/snapshots")
 nodes = start_all()

@@ -1,5 +1,5 @@
 """`ogv serve` has saved a file, and starts again with no data directory. This happens twice.
-Wrong: it takes writes, as if it were new. Right: it takes none until the admin has accepted the loss, and then it does."""
+Wrong: it takes writes, as if it were new. Right: it takes none until the admin has called the disk new, and then it does."""
 
 from storelab import *
 
@@ -13,7 +13,10 @@ for turn in "first", "second":
     server.kill()
     shutil.rmtree(f"{server.dir}/nodes/main/data")
     shutil.rmtree(ROOT / "home/nodes", ignore_errors=True)
-    server.start()
+    waiting = spawn(OGV, "serve", server.dir, stdout=subprocess.DEVNULL, stderr=open(ROOT / "log", "w"))
+    until(lambda: "--new-disk" in (ROOT / "log").read_text(), 30) or verdict(False, "no alarm")
     write().returncode == 75 or verdict(False, f"the {turn} loss went unnoticed")
-    cli("cluster", "accept-loss", server.dir, "--yes")
+    waiting.kill(), waiting.wait()
+    call_disks_new(f"{server.dir}/nodes/main")
+    server.start()
 verdict(True)

@@ -12,6 +12,7 @@ def start(name):
 put(f"{ROOT}/hosts", "".join(f"{region}-1 {region} {address()}\n" for region in ("east", "west", "north")))
 urls = {node["name"]: node["url"] for node in cli("cluster", "plan", "hosts", "--name", "admin")["nodes"]}
 at = ("--url", urls["east-1"], "--timeout", "20")
+call_disks_new(*planned_folders(), data=lambda name: f"{ROOT}/disk-{name}")
 nodes = {name: start(name) for name in urls}
 put(f"{ROOT}/seed/a", "saved\n")
 cli("import", "seed", *at)

@@ -9,6 +9,7 @@ names = ["east-1", "west-1", "north-1"]
 lines = [f"{name} {name[:-2]} 127.0.0.1:{port}" for name, port in zip(names, ports)]
 (ROOT / "hosts").write_text("\n".join(lines) + f" {host}:{ports[3]}\n")
 cli("cluster", "plan", "hosts", "--name", "admin")
+call_disks_new(*planned_folders())
 start = lambda name: spawn(
     OGV, "node", ROOT / "cluster/nodes" / name, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True
 )

@@ -18,6 +18,7 @@ nodes = []
 for name in urls:
     if CONTROL:
         os.rename(f"{ROOT}/cluster/nodes/{name}/data", f"{ROOT}/disk-{name}")
+    call_disks_new(f"{ROOT}/cluster/nodes/{name}", data=lambda name: f"{ROOT}/disk-{name}")
     nodes.append(start_node(name, "--data", f"{ROOT}/disk-{name}"))
 
 

@@ -1,16 +1,12 @@
 """The seats' folders are mounted read-only, as in a container. Ada lands a file, and all seats start before their volumes.
-Wrong: they take a write, as a new cluster. Right: each refuses to start, and leaves its mount point empty. On the volumes all is
-as it was, and a disk that is said to be new is filled from the others."""
+Wrong: they take a write, as a new cluster. Right: each waits, and says what to do. On the volumes all is
+as it was, and one empty disk is filled from the others."""
 
 from storelab import *
 
 c = Cluster(start=False)
 folder, volume = lambda node: f"{c.dir}/nodes/{node}", lambda node: ROOT / f"{node}-volume"
 mount = lambda *args: subprocess.run(["mount", *args], check=True)
-
-
-def take_new_disk(node):
-    return execute("node", folder(node), "--new-disk")
 
 
 def mount_volumes():
@@ -28,7 +24,6 @@ for node in c.names:
     mount("--bind", ROOT / f"{node}.log", f"{folder(node)}/node.log")
     mount("--bind", ROOT / f"{node}-under", c.data(node))
 mount_volumes()
-[take_new_disk(node) for node in c.names]
 c.start(*c.names)
 c.wait_ready() or unset("the cluster did not start")
 c.client("ada").land(ogv.create("first", "text\n"), message="Start")
@@ -36,17 +31,17 @@ c.kill(*c.names)
 
 subprocess.run(["umount", *map(c.data, c.names)], check=True)
 c.start(*c.names)
-until(lambda: all(it.poll() or c.health(node) == "ready" for node, it in c.process.items()), 40)
+until(lambda: all(c.metrics(node).get("alarms") or c.health(node) == "ready" for node in c.names), 40)
 put("files/second", "text\n")
 execute("import", "files", "--url", c.url(), "--timeout", "4").returncode or verdict(False, "they took a write")
 for node in c.names:
     said = (ROOT / f"{node}.log").read_text()
-    if not c.process[node].poll() or "--new-disk" not in said or os.listdir(c.data(node)):
-        verdict(False, node, said[-500:], os.listdir(c.data(node)))
+    if c.health(node) != "starting" or "--new-disk" not in said or c.logs(node):
+        verdict(False, node, said[-500:], c.logs(node))
 
+c.kill(*c.names)
 mount_volumes()
 subprocess.run(["find", volume("west-1"), "-mindepth", "1", "-delete"], check=True)
-take_new_disk("west-1")
 c.start(*c.names)
 c.wait_ready() or verdict(False, "not ready on the volumes")
 verdict([it.path for it in c.client("ada", "west-1").ls()] == ["first"] and c.logs("west-1") and not c.alarms())

@@ -1,18 +1,19 @@
-"""Every seat starts before its volume is mounted, with a folder that has no note of earlier work. A new client lands.
-Wrong: that is acknowledged, though the volumes will hide it. Right: it is not acknowledged. CONTROL=1 keeps the notes."""
-
-# Known issue: If all seats of a group start on empty disks with no `saved.toml` in their folders, they acknowledge writes that are gone once the volumes are mounted. That is so with fresh copies of the folders, at the first start after 0.5, and before the group has saved anything. Mount the volumes before the nodes start. [lost work]
+"""Every seat starts before its volume is mounted, with a fresh copy of its folder. A new client lands.
+Wrong: that is acknowledged, though the volumes will hide it. Right: it is not acknowledged."""
 
 from storelab import *
 
-c = Cluster()
+c = Cluster(start=False)
+shutil.copytree(f"{c.dir}/nodes", ROOT / "fresh")
+c.start(*c.names)
+c.wait_ready() or unset("the cluster did not start")
 ogv.connect(c.url()).land(ogv.create("first", "text\n"), message="Start")
 c.kill(*c.names)
-for node in c.names:
-    os.rename(c.data(node), ROOT / f"volume-{node}")
-    CONTROL or Path(c.dir, "nodes", node, "saved.toml").unlink(missing_ok=True)
+os.rename(f"{c.dir}/nodes", ROOT / "used")
+os.rename(ROOT / "fresh", f"{c.dir}/nodes")
 c.start(*c.names)
-CONTROL or c.wait_ready()
+is_decided = lambda node: c.health(node) == "ready" or c.metrics(node).get("alarms")
+until(lambda: all(map(is_decided, c.names)), 40) or verdict(False, "there is no alarm")
 try:
     is_saved = ogv.connect(c.url(), timeout=5).land(ogv.create("second", "text\n"), message="Add").saved
 except ogv.Error:

@@ -1,4 +1,4 @@
-"""Every seat starts on an empty disk and a fresh copy of its folder, so nothing tells them that the cluster has run.
+"""Every seat starts on an empty disk that is wrongly called new, so nothing tells them that the cluster has run.
 Wrong: Ada's session, her working copy or her token is given the empty tree, or her edit is acknowledged, or a sync removes her file.
 Right: each fails, and works again once the old disks are back."""
 
@@ -13,7 +13,7 @@ c.kill(*c.names)
 shutil.copytree(f"{c.dir}/nodes", ROOT / "old")
 for node in c.names:
     shutil.rmtree(c.data(node))
-    Path(c.dir, "nodes", node, "saved.toml").unlink(missing_ok=True)
+    call_disks_new(f"{c.dir}/nodes/{node}")
 c.start(*c.names)
 c.wait_ready() or unset("they did not start")
 

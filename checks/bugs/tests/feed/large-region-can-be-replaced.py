@@ -17,6 +17,7 @@ names = [
 ]
 put(f"{ROOT}/hosts", "".join(f"{name} {name[:-2]} {address()}\n" for name in names))
 cli("cluster", "plan", "hosts", "--name", "admin", "--placement", "regional")
+call_disks_new(*planned_folders())
 nodes = {
     name: spawn(
         OGV, "node", f"{ROOT}/cluster/nodes/{name}", stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL

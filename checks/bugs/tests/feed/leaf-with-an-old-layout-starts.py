@@ -12,6 +12,7 @@ def install(name):
     if name in nodes:
         nodes[name].kill(), nodes[name].wait(), shutil.rmtree(f"{ROOT}/{name}")
     shutil.copytree(f"{ROOT}/cluster/nodes/{name}", f"{ROOT}/{name}")
+    name in nodes or call_disks_new(f"{ROOT}/{name}")
     nodes[name] = spawn(OGV, "node", f"{ROOT}/{name}", stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 
 

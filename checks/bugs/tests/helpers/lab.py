@@ -188,6 +188,16 @@ def cluster_plan(folder, hosts, *options, **how):
     return json.dumps(planned).split("https://")[1].split("@")[0]
 
 
+def call_disks_new(*folders, data=None):
+    """The step before the first start of planned nodes. `data` gives a node's data directory from its name."""
+    for folder in map(Path, folders):
+        cli("node", folder, "--new-disk", *(("--data", data(folder.name)) if data else ()))
+
+
+def planned_folders(cluster="cluster"):
+    return (ROOT / cluster / "nodes").iterdir()
+
+
 def host_lines(hosts):
     row = lambda name, *ports: [name, name.split("-")[0], *(f"127.0.0.1:{port}" for port in ports)]
     return "".join(" ".join(row(*host)) + "\n" for host in hosts)

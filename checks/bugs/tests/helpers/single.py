@@ -37,6 +37,7 @@ def plan(regions=("east", "west", "north"), *options):
     """Plans one node in each region, and gives (folder, port, url) for each."""
     hosts = [(f"{region}-1", *free_ports(1)) for region in regions]
     pin = cluster_plan(ROOT / "cluster", hosts, *options)
+    call_disks_new(*planned_folders())
     return [(ROOT / "cluster/nodes" / name, port, f"https://{pin}@127.0.0.1:{port}") for name, port in hosts]
 
 

@@ -77,6 +77,8 @@ class Cluster:
     def start(self, *nodes, under=()):
         for node in nodes:
             folder = f"{self.dir}/nodes/{node}"
+            if node not in self.process and self.binary == OGV:
+                call_disks_new(folder)
             with open(f"{folder}/node.log", "a") as log:
                 self.process[node] = spawn(
                     *under,

@@ -58,6 +58,7 @@ def plan(regions, *options):
         if n < regions[region]
     ]
     pin = cluster_plan(CLUSTER, hosts, *options)
+    call_disks_new(*planned_folders(CLUSTER))
     return [Node(name, f"https://{pin}@127.0.0.1:{port}", port, monitor) for name, port, monitor in hosts]
 
 

@@ -8,7 +8,7 @@ use ogv_core::api::Target;
 use ogv_core::branch::Protect;
 use ogv_core::{Digests, Entry, Grant, Kind, Mode, Placement, Proposal, SecretKey, fail};
 use ogv_edit::{Decision, Draft};
-use ogv_server::{ClusterDir, Founding, Host, Origin};
+use ogv_server::{ClusterDir, Founding, Host, Origin, Runner};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -43,7 +43,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         placement: Placement::Global,
         outlive: Default::default(),
         hosts,
-        local: true,
+        runner: Runner::Up,
     };
     let cluster = ClusterDir::found(&dir.path().join("cluster"), founding).await?;
     let mut demo = Demo { cluster: &cluster, out: (!cx.json).then(|| cx.out()) };

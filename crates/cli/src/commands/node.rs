@@ -11,14 +11,16 @@ use crate::context::Context;
 ///
 /// It logs JSON lines to standard error; OGV_LOG sets the level. It is safe to kill at any time.
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  ogv node cluster/nodes/east-1/node.toml --data /var/lib/ogv")]
+#[command(
+    after_help = "Examples:\n  ogv node cluster/nodes/east-1 --data /var/lib/ogv --new-disk    Once\n  ogv node cluster/nodes/east-1 --data /var/lib/ogv"
+)]
 pub struct Args {
     /// A node.toml that `ogv cluster plan` wrote, or its folder
     config: PathBuf,
     /// Keep the data here, whatever the configuration says
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
-    /// Take the empty data directory for a new disk, and exit; only a node whose folder is read-only needs this
+    /// Say that the data directory is a new disk, and exit; run this once, before a machine's first start
     #[arg(long)]
     new_disk: bool,
     #[command(flatten)]

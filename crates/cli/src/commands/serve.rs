@@ -2,7 +2,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use ogv_core::{Level, Placement, fail};
-use ogv_server::{ClusterDir, Config, Host, SERVED, Server};
+use ogv_server::{ClusterDir, Config, Host, Runner, SERVED, Server};
 
 use super::cluster::{FirstRun, upgrade_served};
 use super::node::{Overrides, announce};
@@ -31,7 +31,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         None => {
             let free = Host::local(1, &[SERVED.into()], None)?.remove(0).address;
             let host = Host::new(SERVED, SERVED, args.overrides.listen.as_ref().unwrap_or(&free), None)?;
-            args.first_run.found(&args.dir, Placement::Global, vec![host], false, cx).await?
+            args.first_run.found(&args.dir, Placement::Global, vec![host], Runner::Here, cx).await?
         }
     };
     let [node] = cluster.nodes()[..] else {

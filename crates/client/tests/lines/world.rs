@@ -50,7 +50,7 @@ impl World {
         let reading = clock.clone();
         let now: Arc<dyn Fn() -> u64 + Send + Sync> = Arc::new(move || reading.load(Relaxed));
         let config = Config {
-            once_saved: Default::default(),
+            is_new_disk: true,
             clock: now.clone(),
             id: NodeId(0),
             layout: layout.sign(&key(9)),

@@ -56,7 +56,7 @@ impl Cluster {
         let wire = Wire { nodes: Arc::default(), is_for_peers: true };
         for (id, lead) in (0..).zip(leads) {
             let node = Node::start(Config {
-                once_saved: Default::default(),
+                is_new_disk: true,
                 id: NodeId(id.into()),
                 layout: layout.clone(),
                 secret: [0; 32],

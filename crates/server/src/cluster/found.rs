@@ -34,8 +34,18 @@ pub struct Founding {
     pub placement: Placement,
     pub outlive: ogv_core::Outlive,
     pub hosts: Vec<Host>,
-    /// Whether `cluster up` will run the nodes.
-    pub local: bool,
+    pub runner: Runner,
+}
+
+/// What will run the nodes.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Runner {
+    /// `ogv node`, on disks that are yet to be called new.
+    Machines,
+    /// This process, on the folders' own data directories.
+    Here,
+    /// `cluster up`, on those too.
+    Up,
 }
 
 impl ClusterDir {
@@ -72,7 +82,7 @@ impl ClusterDir {
 
 async fn build(
     path: &Path,
-    Founding { origin, key, placement, outlive, hosts, local }: Founding,
+    Founding { origin, key, placement, outlive, hosts, runner }: Founding,
 ) -> Result<()> {
     files::make_private_directory(&path.join(NODES))?;
     if hosts.is_empty() || hosts.len() > usize::from(u16::MAX) {
@@ -103,9 +113,12 @@ async fn build(
         .sign(&key)?;
     let grant =
         first.op.grant().is_some_and(|admin| admin.key == key.public()).then(|| hex::encode(grant.bytes));
-    let root = Root { local, secret, grant, authority: Authority::generate()? };
+    let root = Root { local: runner == Runner::Up, secret, grant, authority: Authority::generate()? };
     files::write_toml(&path.join(AUTHORITY), &root)?;
     files::write(&path.join(CERTIFICATE), root.authority.certificate.as_bytes())?;
+    for id in layout.ids().filter(|_| runner != Runner::Machines) {
+        data::call_new(&path.join(NODES).join(&layout.node(id).name).join(super::DATA), &layout, id)?;
+    }
     files::write_layout(&path.join(LAYOUT), &layout.sign(&key))?;
     ClusterDir::open(path)?.write_folders(&hosts)
 }
@@ -118,7 +131,7 @@ async fn restore(nodes: &Path, layout: &mut Layout, bundle: &Path) -> Result<()>
     let mut restorers = Vec::new();
     for id in layout.ids() {
         let directory = nodes.join(&layout.node(id).name).join(super::DATA);
-        data::claim(&directory, layout, id)?;
+        data::call_new(&directory, layout, id)?;
         restorers.push(Restorer::new(Arc::new(RealDisk::new(&directory)?)));
     }
     layout.genesis = genesis.bytes.clone();

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 pub(crate) use faults::Faults;
-pub use found::{Founding, Origin};
+pub use found::{Founding, Origin, Runner};
 pub use hosts::{Host, check_distinct};
 pub use local::Running;
 use ogv_core::{Grant, Hash, NodeInfo, SignedLayout, fail};
@@ -18,7 +18,7 @@ use ogv_net::{Authority, Pin, Url};
 use serde::{Deserialize, Serialize};
 
 use crate::config::{CONFIG, LAYOUT, SECRETS, Secrets};
-use crate::{Config, Server, data, files};
+use crate::{Config, Server, data, files, node_named};
 
 const AUTHORITY: &str = "authority.toml";
 const CERTIFICATE: &str = "ca.pem";
@@ -149,6 +149,13 @@ impl ClusterDir {
         })?;
         self.layout = layout;
         self.write_folders(hosts)?;
+        for host in hosts.iter().filter(|_| self.is_local()) {
+            let (layout, data) = (&self.layout.layout, self.folder(&host.name).join(DATA));
+            let id = node_named(layout, &host.name)?;
+            if layout.seat_of(id).is_none() && !data.try_exists()? {
+                data::call_new(&data, layout, id)?;
+            }
+        }
         // A machine may be set up from its folder when no address of an older layout works any more.
         for path in self.nodes().iter().map(|node| self.folder(&node.name).join(LAYOUT)) {
             if files::read_layout(&path).is_ok_and(|old| old.layout.version < self.layout.layout.version) {

@@ -6,7 +6,7 @@ use ogv_client::{Client, Landed, Options};
 use ogv_core::{Entry, Grant, Kind, Mode, Placement, SecretKey};
 use ogv_edit::Draft;
 use ogv_net::Tls;
-use ogv_server::{ClusterDir, Config, Founding, Host, Origin, Server};
+use ogv_server::{ClusterDir, Config, Founding, Host, Origin, Runner, Server};
 use tempfile::TempDir;
 
 use crate::http::Http;
@@ -28,7 +28,7 @@ impl Fixture {
             placement,
             outlive: Default::default(),
             hosts,
-            local: false,
+            runner: Runner::Here,
         };
         let cluster = ClusterDir::found(dir.path(), founding).await.unwrap();
         let mut servers = Vec::new();

@@ -107,34 +107,25 @@ impl Replica {
             && !(copies().all(Link::is_caught_up_with) || is_new() || self.has_all_of_a_ready_blank_seat())
     }
 
-    /// Takes in that the group has saved `pack`.
-    pub fn expect(&mut self, pack: Option<Position>) {
-        pack.into_iter().for_each(|pack| self.settle(pack.stream, pack.number));
-        self.expected = pack.map(|pack| (pack, self.now));
+    /// A group is founded on the disks of most seats, which an admin has called new. Every other holder learns it from one
+    /// that knows.
+    fn review_founding(&mut self) {
+        let sessions = || self.links.iter().map(|link| (link.seated, &link.session));
+        let new_seats = sessions().filter(|(is_seated, it)| *is_seated && it.is_new_disk).count();
+        self.is_founded = self.is_founded
+            || sessions().any(|(_, it)| it.is_founded)
+            || new_seats + usize::from(self.is_new_disk && self.is_seated()) >= self.majority;
     }
 
-    /// Whether the disk lacks the pack that it was [told of](Replica::expect), as one that is empty or not mounted does.
-    pub(super) fn lacks_expected(&self) -> bool {
-        self.expected.is_some_and(|(pack, _)| self.lacks(&pack))
-    }
-
-    /// Then it serves only once that pack counts as lost, which raises an alarm and lets an admin give it up.
-    fn awaits_expected(&self) -> bool {
-        self.lacks_expected() && !self.lost().any(|lost| self.expected.is_some_and(|(pack, _)| pack == lost))
-    }
-
-    /// Whether it has waited so `long` for that pack, and no holder offers it.
-    pub fn has_missed_all(&self, long: Duration, now: Duration) -> bool {
-        let is_offered =
-            |pack: Position| self.links.iter().any(|link| link.holds(pack.stream) >= pack.number);
-        self.awaits_expected()
-            && self.expected.is_some_and(|(pack, since)| since + long < now && !is_offered(pack))
+    /// Whether this seat has met most seats, and nothing shows that their disks are the group's.
+    pub fn lacks_founding(&self) -> bool {
+        self.standing.voting && !self.is_founded
     }
 
     /// For a group that was opened while this node served, and so has had no packs before.
     pub fn note_new_group(&mut self) {
         if self.is_seated() {
-            self.is_assured = true;
+            (self.is_assured, self.is_founded) = (true, true);
             self.end_blankness();
         }
     }
@@ -208,6 +199,7 @@ impl Replica {
     }
 
     pub(super) fn review_standing(&mut self) {
+        self.review_founding();
         // A copy that is not blank assures others, and itself after a restart.
         if self.is_blank && !self.is_seated() && self.is_assured && self.has_been_current() {
             self.end_blankness();
@@ -242,7 +234,7 @@ impl Replica {
         {
             self.standing.unconfirmed.pop();
         }
-        let awaits_others = self.awaits_copies() || self.awaits_expected();
+        let awaits_others = self.awaits_copies() || !self.is_founded;
         if self.standing.voting && self.standing.unconfirmed.is_empty() && !awaits_others {
             if self.standing.complete {
                 self.end_blankness();
@@ -251,6 +243,6 @@ impl Replica {
                 (self.standing.serving, self.standing.ready) = (true, self.standing.complete);
             }
         }
-        self.standing.held_up |= self.is_held_up() && !self.awaits_copies() && !self.awaits_expected();
+        self.standing.held_up |= self.is_held_up() && !self.awaits_copies() && self.is_founded;
     }
 }

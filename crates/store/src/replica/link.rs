@@ -56,6 +56,8 @@ pub struct Session {
     pub voting: bool,
     /// Their disk was blank when they were greeted.
     pub was_blank: bool,
+    pub is_new_disk: bool,
+    pub is_founded: bool,
     /// As they last reported.
     pub is_full: bool,
     pub is_retired: bool,
@@ -165,6 +167,8 @@ impl Link {
             *saved = claim.saved.max(*saved);
         }
         session.was_blank |= report.is_blank;
+        session.is_new_disk = report.is_new_disk;
+        session.is_founded |= report.is_founded;
         (session.is_full, session.is_retired) = (report.is_full, report.is_retired);
         session.mutual |= report.confirmed;
         let began_voting = self.seated && report.confirmed && report.voting && !session.voting;

@@ -140,8 +140,9 @@ pub struct Replica {
     /// A blank copy has had nothing, so it needs that of another holder too.
     is_assured: bool,
     is_retired: bool,
-    /// A pack that was saved before this start, whatever the disks say, and when this start was.
-    expected: Option<(Position, Duration)>,
+    is_new_disk: bool,
+    /// The group is known to have begun, on this disk or another's. Until then a seat does not serve.
+    is_founded: bool,
     /// See [`Word::Closed`].
     is_closed: bool,
     /// All that the group had saved when it was found to be closed, perhaps before this start.
@@ -178,6 +179,8 @@ pub struct Start<'a> {
     /// Names this node too.
     pub stream: StreamId,
     pub random: u64,
+    /// See [`Config::is_new_disk`](crate::Config::is_new_disk).
+    pub is_new_disk: bool,
     pub incarnations: Vec<Incarnation>,
     pub streams: Vec<(StreamId, Kept)>,
     pub tuning: Tuning,
@@ -185,7 +188,7 @@ pub struct Start<'a> {
 
 impl Replica {
     pub fn new(now: Duration, start: Start) -> Self {
-        let Start { group, stream, random, incarnations, streams, tuning } = start;
+        let Start { group, stream, random, is_new_disk, incarnations, streams, tuning } = start;
         let me = group.holders().position(|id| id == stream.writer()).expect("only a holder has a replica");
         let mut replica = Self {
             me,
@@ -195,7 +198,8 @@ impl Replica {
             awaits_catalog: false,
             is_assured: group.copies.is_empty() || me >= group.seats.len() && !incarnations.is_empty(),
             is_retired: false,
-            expected: None,
+            is_new_disk,
+            is_founded: !incarnations.is_empty() || !streams.is_empty(),
             is_closed: false,
             closed_at: None,
             incarnations,
@@ -375,6 +379,8 @@ impl Replica {
             confirmed: session.confirmed,
             voting: self.standing.voting,
             is_blank: self.is_blank,
+            is_new_disk: self.is_new_disk,
+            is_founded: self.is_founded,
             is_full: self.is_full(),
             is_retired: self.is_retired,
             is_assured: self.is_assured,

@@ -25,6 +25,8 @@ fn report(generation: u64, held: u64) -> Report {
         confirmed: true,
         voting: true,
         is_blank: false,
+        is_new_disk: false,
+        is_founded: true,
         is_full: false,
         is_retired: false,
         is_assured: true,
@@ -40,7 +42,8 @@ fn report(generation: u64, held: u64) -> Report {
 fn ready() -> Replica {
     let group = &Group { seats: (0..3).map(NodeId).collect(), copies: Vec::new(), retired: false };
     let (incarnations, streams, tuning) = Default::default();
-    let start = Start { group, stream: stream_of(0), random: 0, incarnations, streams, tuning };
+    let start =
+        Start { group, stream: stream_of(0), random: 0, is_new_disk: true, incarnations, streams, tuning };
     let mut replica = Replica::new(Duration::ZERO, start);
     for output in replica.step(TICK, Input::Tick) {
         if let Output::Tell { call, .. } = output {

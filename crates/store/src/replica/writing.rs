@@ -44,12 +44,6 @@ impl Replica {
                 "this node has not caught up with its replica group; try again, or another node"
             );
         }
-        if self.lacks_expected() {
-            fail!(
-                Unavailable, "no holder has the packs that this replica group has saved, so it takes no writes";
-                "an admin must bring back a disk that has them, or accept the loss"
-            );
-        }
         // After a start on an old disk, its peers may have closed the group on its word.
         if self.links.iter().any(|link| link.seated && link.session.is_retired) {
             fail!(Unavailable, "this node's replica group is retired; try another node");

@@ -16,7 +16,7 @@ use ogv_disk::Disk;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tokio::sync::{Notify, Semaphore, oneshot, watch};
+use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::catalog::{Catalog, Kept};
@@ -61,10 +61,6 @@ pub struct Store {
     /// A write to any log ended.
     written: Notify,
     catalog_due: Arc<Notify>,
-    /// See [`Store::set_noted`].
-    noted: watch::Sender<Option<Cut>>,
-    /// A write waits for that note.
-    note_due: Notify,
     /// The newest version of the layout that any peer has named.
     newest_layout: AtomicU64,
     is_replaced: AtomicBool,
@@ -78,8 +74,8 @@ struct State {
     /// By group. See [`Layout::awaited_holders`].
     abroad: Vec<Vec<NodeId>>,
     random: u64,
-    /// See [`Config::once_saved`].
-    once_saved: Cut,
+    /// See [`Config::is_new_disk`].
+    is_new_disk: bool,
     /// What is on the disk and belongs to no replica. `None` until the logs have been recovered.
     unclaimed: Option<Catalog>,
     /// By group.
@@ -111,7 +107,7 @@ enum Trouble {
     Start,
     /// Files are no longer where the next start would look for them.
     Gone,
-    /// See [`Replica::has_missed_all`].
+    /// See [`Replica::lacks_founding`].
     Empty,
     Catalog,
     Write(StreamId),
@@ -155,22 +151,6 @@ impl State {
         self.layout.losses().any(|first| first.stream == pack.stream && first.number <= pack.number)
     }
 
-    /// Whether a saved `pack` shows that `group` is not new.
-    fn proves(&self, pack: Position, group: Option<usize>) -> bool {
-        self.layout.group_of(pack.stream) == group && !self.is_given_up(pack)
-    }
-
-    /// A saved pack of each group that has one, and whether all have. Those of `kept` stay unless they are given up.
-    fn proof_of_saving(&self, kept: &Cut) -> (Cut, bool) {
-        let firsts = || kept.iter().chain(self.frontier.iter()).map(|it| Position { number: 1, ..it });
-        let of_group = |&group: &u16| firsts().find(|&it| self.proves(it, Some(group.into())));
-        let found = Vec::from_iter(self.replicas.keys().map(of_group));
-        match self.unclaimed {
-            Some(_) => (found.iter().flatten().copied().collect(), found.iter().all(Option::is_some)),
-            None => (kept.clone(), false),
-        }
-    }
-
     fn kept(&self, stream: StreamId) -> Kept {
         self.replica_of(stream).and_then(|(_, replica)| replica.kept(stream)).unwrap_or_default()
     }
@@ -193,7 +173,7 @@ impl Store {
     }
 
     pub fn start_tuned(config: Config, tuning: Tuning) -> Result<Arc<Store>> {
-        let Config { me, layout, disk, peers, seed, once_saved } = config;
+        let Config { me, layout, disk, peers, seed, is_new_disk } = config;
         let catalog = Catalog::read(&*disk)?;
         let mut rng = StdRng::seed_from_u64(seed);
         let stream = StreamId::new(me, rng.r#gen());
@@ -201,7 +181,7 @@ impl Store {
             abroad: layout.awaited_holders(),
             layout,
             random: rng.r#gen(),
-            once_saved,
+            is_new_disk,
             unclaimed: None,
             replicas: BTreeMap::new(),
             frontier: Cut::default(),
@@ -231,8 +211,6 @@ impl Store {
             room: Notify::new(),
             written: Notify::new(),
             catalog_due: Arc::default(),
-            noted: watch::Sender::new(None),
-            note_due: Notify::new(),
             newest_layout: AtomicU64::new(0),
             is_replaced: AtomicBool::new(false),
             has_been_current: AtomicBool::new(false),
@@ -299,7 +277,7 @@ impl Store {
 
     /// Gives each group that the layout has this node hold a replica, once the logs have been recovered.
     fn join_groups(&self, state: &mut State) {
-        let State { layout, replicas, random, once_saved, unclaimed: Some(catalog), .. } = state else {
+        let State { layout, replicas, random, is_new_disk, unclaimed: Some(catalog), .. } = state else {
             return;
         };
         let held =
@@ -315,15 +293,13 @@ impl Store {
                         group,
                         stream: self.stream,
                         random: *random,
+                        is_new_disk: *is_new_disk,
                         incarnations: catalog.incarnations.remove(&index).unwrap_or_default(),
                         streams: catalog.streams.extract_if(.., in_group).collect(),
                         tuning: self.tuning,
                     };
                     let mut replica = Replica::new(self.started.elapsed(), start);
                     replica.recall_closing(catalog.closed.remove(&index));
-                    replica.expect(
-                        once_saved.iter().find(|it| layout.group_of(it.stream) == Some(index.into())),
-                    );
                     if self.has_been_current.load(Ordering::SeqCst) {
                         replica.note_new_group();
                     }
@@ -534,31 +510,8 @@ impl Store {
         Ok(position)
     }
 
-    /// Waits until `position` is in the frontier, and its group is [noted](Store::set_noted) as not new.
+    /// Waits until `position` is in the frontier.
     pub async fn saved(&self, position: Position) -> Result<()> {
-        self.in_frontier(position).await?;
-        if self.is_noted(&self.noted.borrow(), position) {
-            return Ok(());
-        }
-        self.note_due.notify_one();
-        let mut notes = self.noted.subscribe();
-        if Box::pin(timeout(PATIENCE, notes.wait_for(|it| self.is_noted(it, position)))).await.is_err() {
-            fail!(
-                NoMajority,
-                "the write is not confirmed, as this node's folder is slow to note it; send it again"
-            );
-        }
-        Ok(())
-    }
-
-    fn is_noted(&self, noted: &Option<Cut>, pack: Position) -> bool {
-        noted.as_ref().is_none_or(|noted| {
-            let state = self.state.lock();
-            noted.iter().any(|it| state.proves(it, state.layout.group_of(pack.stream)))
-        })
-    }
-
-    async fn in_frontier(&self, position: Position) -> Result<()> {
         let (sender, saved) = oneshot::channel();
         {
             let mut state = self.state.lock();
@@ -616,24 +569,6 @@ impl Store {
     /// The packs that are saved and held here, if only in memory so far. It only grows.
     pub fn frontier(&self) -> Cut {
         self.state.lock().frontier.clone()
-    }
-
-    /// Says what the next start's [`Config::once_saved`] will be. With `None`, no note is kept, and no write waits for one.
-    pub fn set_noted(&self, noted: Option<Cut>) {
-        self.noted.send_replace(noted);
-    }
-
-    /// Waits until `kept` is out of date as the next start's [`Config::once_saved`], and gives what should replace it.
-    pub async fn next_proof_of_saving(&self, kept: &Cut) -> Cut {
-        loop {
-            let changed = self.changed.notified();
-            let (proof, has_all) = self.state.lock().proof_of_saving(kept);
-            if proof != *kept {
-                return proof;
-            }
-            // A new layout can give a pack up, or bring a group.
-            timeout(PATIENCE, if has_all { self.note_due.notified() } else { changed }).await.ok();
-        }
     }
 
     /// The frontier, and how current it is with each group that this node holds.

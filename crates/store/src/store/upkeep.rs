@@ -8,7 +8,7 @@ use ogv_core::{Cut, Position, Result, StreamId, fail};
 use ogv_disk::blocking;
 use tokio::time::{sleep, timeout};
 
-use super::{MAJORITY_ALARM, OpenLog, Store, Trouble, count};
+use super::{OpenLog, Store, Trouble, count};
 use crate::catalog::Catalog;
 use crate::log::Log;
 use crate::record::Mark;
@@ -51,7 +51,7 @@ async fn keep_catalog(store: Weak<Store>) {
         let Some(store) = store.upgrade() else { return };
         let disk = store.disk.clone();
         store.watch(Trouble::Gone, &blocking(move || Ok(disk.check_lasting()?)).await);
-        store.watch(Trouble::Empty, &store.check_not_empty());
+        store.watch(Trouble::Empty, &store.check_founded());
         let catalog = store.catalog();
         if catalog != written {
             store.uncache(&catalog).await;
@@ -133,17 +133,13 @@ impl Store {
         groups.into_iter().for_each(|group| self.step(group, Input::Tick));
     }
 
-    fn check_not_empty(&self) -> Result<()> {
-        if self
-            .state
-            .lock()
-            .replicas
-            .values()
-            .any(|it| it.has_missed_all(MAJORITY_ALARM, self.started.elapsed()))
-        {
+    fn check_founded(&self) -> Result<()> {
+        if self.state.lock().replicas.values().any(|it| it.lacks_founding()) {
             fail!(
-                Unavailable, "this node's replica group has saved packs before, and no holder within reach has them";
-                "mount the disks that have them and restart, or start the other holders"
+                Unavailable,
+                "this node's disk is empty, and so is that of each holder of its replica group within reach. Mount the volumes \
+                 and restart, or start the other holders. Only if the cluster is new or those disks are gone for good, stop each \
+                 seat, run `ogv node FOLDER --new-disk` there once, and start it again"
             );
         }
         Ok(())

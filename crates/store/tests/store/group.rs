@@ -21,6 +21,8 @@ pub struct Group {
     stores: Vec<Option<Process>>,
     wires: Arc<Mutex<Wires>>,
     pub tuning: Tuning,
+    /// The nodes whose disks no admin has called new.
+    pub not_called_new: Vec<u16>,
     /// What each appended pack holds.
     pub written: BTreeMap<Position, Vec<Bytes>>,
 }
@@ -124,6 +126,7 @@ impl Group {
             wires: Arc::new(Mutex::new(wires)),
             tuning,
             written: BTreeMap::new(),
+            not_called_new: Vec::new(),
         }
     }
 
@@ -144,7 +147,7 @@ impl Group {
             disk: Arc::new(disk),
             peers,
             seed,
-            once_saved: Default::default(),
+            is_new_disk: !self.not_called_new.contains(&node),
         }
     }
 

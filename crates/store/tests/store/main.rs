@@ -3,6 +3,7 @@
 mod displaced;
 mod faults;
 mod formats;
+mod founding;
 mod group;
 mod replication;
 mod single;

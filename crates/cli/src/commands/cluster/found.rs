@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use ogv_core::Placement;
-use ogv_server::{ClusterDir, Founding, Host, Origin};
+use ogv_server::{ClusterDir, Founding, Host, Origin, Runner};
 
 use crate::context::Context;
 use crate::output;
@@ -40,7 +40,7 @@ impl FirstRun {
         dir: &Path,
         placement: Placement,
         hosts: Vec<Host>,
-        local: bool,
+        runner: Runner,
         cx: &Context,
     ) -> Result<ClusterDir> {
         let user = || std::env::var("USER").ok().filter(|name| !name.is_empty());
@@ -51,7 +51,7 @@ impl FirstRun {
         };
         let cluster = ClusterDir::found(
             dir,
-            Founding { origin, key: cx.secret_key()?, placement, outlive: self.outlive, hosts, local },
+            Founding { origin, key: cx.secret_key()?, placement, outlive: self.outlive, hosts, runner },
         )
         .await?;
         if bar.take().is_some() {

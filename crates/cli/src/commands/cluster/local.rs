@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use ogv_core::{Placement, fail};
-use ogv_server::{ClusterDir, Host, Running};
+use ogv_server::{ClusterDir, Host, Runner, Running};
 use serde_json::json;
 
 use super::found::{FirstRun, placements};
@@ -66,7 +66,7 @@ pub async fn up(args: Up, cx: &Context) -> Result<()> {
             }
             let hosts = Host::local(nodes, &Host::regions(regions.unwrap_or(3)), None)?;
             args.first_run
-                .found(&args.dir, args.placement.unwrap_or(Placement::Global), hosts, true, cx)
+                .found(&args.dir, args.placement.unwrap_or(Placement::Global), hosts, Runner::Up, cx)
                 .await?
         }
     };

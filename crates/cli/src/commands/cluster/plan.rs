@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use ogv_core::Placement;
-use ogv_server::{ClusterDir, Host};
+use ogv_server::{ClusterDir, Host, Runner};
 use serde_json::json;
 
 use super::found::{FirstRun, placements};
@@ -14,8 +14,8 @@ use crate::output;
 
 /// Write each machine's configuration and certificates
 ///
-/// Copy a node's folder to its machine, and run `ogv node FOLDER` there. Keep the directory: it takes
-/// that to add or replace a machine.
+/// Copy a node's folder to its machine, and run `ogv node FOLDER --new-disk` there once, and then
+/// `ogv node FOLDER`. Keep the directory: it takes that to add or replace a machine.
 #[derive(clap::Args)]
 #[command(after_help = "\
 A line of HOSTS is a name, a region, an address and, if you like, an address for metrics:
@@ -36,7 +36,8 @@ pub struct Args {
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let hosts = Host::read_all(&args.hosts)?;
-    let cluster = args.first_run.found(&args.out, args.placement, hosts.clone(), false, cx).await?;
+    let cluster =
+        args.first_run.found(&args.out, args.placement, hosts.clone(), Runner::Machines, cx).await?;
     if !cluster.layout.layout.adopted.is_empty() {
         output::hint(
             "the restored data is in each folder's `data`: move it there if a node is to have another data directory",
@@ -52,7 +53,7 @@ pub fn print_folders(cluster: &ClusterDir, hosts: &[Host], cx: &Context) -> Resu
         json!({"name": node.name, "region": node.region, "url": url, "config": folder.join("node.toml")})
     });
     cx.print(&json!({"nodes": Vec::from_iter(described)}), |out| {
-        output::hint("copy each folder to its machine, keeping its modes, and run `ogv node FOLDER` there");
+        output::hint("copy each folder to its machine, keeping its modes, and run `ogv node FOLDER --new-disk` there once, then `ogv node FOLDER`");
         nodes().try_for_each(|node| {
             Ok(writeln!(out, "{}  {}", cluster.folder(&node.name).display(), cluster.url(node))?)
         })

@@ -86,13 +86,13 @@ fn a_repository_works_in_a_directory_whose_parent_cannot_be_listed() {
         Process::of(command)
     };
     for args in [&["serve", "srv/repo"][..], &["node", "srv/repo/nodes/main", "--data", "srv/data"]] {
+        if args[0] == "node" {
+            assert!(as_user(&[args, &["--new-disk"]].concat()).0.wait().unwrap().success());
+        }
         let mut server = as_user(args);
         let admin = client(&ogv.with("OGV_URL", server.url()));
         wait(admin.land(creating("f", "kept\n"), "")).unwrap();
         assert_eq!(wait(admin.cat("f")).unwrap(), "kept\n");
-        // Only a folder that has never seen anything saved starts afresh on other data.
-        let note = parent.join("repo/nodes/main/saved.toml");
-        eventually("the node has made its note", || fs::remove_file(&note).ok());
     }
     chmod(&parent, 0o700);
 }
@@ -114,6 +114,7 @@ fn planned_nodes_run_from_their_folders_and_a_stranger_cannot_take_a_seat() {
     };
     for name in ["a", "b", "c"] {
         fs::rename(dir.path().join("cluster/nodes").join(name), dir.path().join(name)).unwrap();
+        ogv.ok(&["node", name, "--data", &format!("{name}-data"), "--new-disk"]);
     }
     let (mut first, second) = (start("a"), start("b"));
     first.url();

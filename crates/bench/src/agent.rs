@@ -75,7 +75,7 @@ impl Agent {
 
     /// Notes a change of any kind that has been sent and answered.
     pub fn note(&self, run: &Run, landed: &Landed) {
-        run.slice().add(Count::Acknowledged, landed.saved.into());
+        run.note_if_saved(landed);
         if landed.saved && !landed.held {
             let mut applied = self.applied.lock();
             if applied.len() == REMEMBERED {

@@ -9,7 +9,9 @@ use anyhow::{Context as _, Result, bail};
 use ogv_bundle::Part;
 use ogv_client::Client;
 
-use crate::{Bench, Beside, Load, Options, Questions, Record, Shape, Share, Summary, Watcher};
+use crate::{
+    Bench, Beside, Ledger, Load, Options, Questions, Record, Search, Shape, Share, Summary, Watcher,
+};
 
 /// Run a load of agents against a repository, and check every answer
 ///
@@ -90,6 +92,12 @@ pub struct Args {
     /// Write this part's counts and times to a file, as the run goes on
     #[arg(long, value_name = "FILE", help_heading = SPLIT)]
     report: Option<PathBuf>,
+    /// Append the id of each change that is acknowledged to a file, for --find
+    #[arg(long, value_name = "FILE", help_heading = SPLIT)]
+    acknowledged: Option<PathBuf>,
+    /// Look in every region for the operations that --acknowledged wrote to these files, and run nothing
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["rate", "setup_only", "report", "merge"], help_heading = SPLIT)]
+    find: Vec<PathBuf>,
     /// Add up the reports of a run, finished or not, and run nothing
     #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["rate", "setup_only", "report"], help_heading = SPLIT)]
     merge: Vec<PathBuf>,
@@ -107,6 +115,7 @@ fn window(text: &str) -> Result<Range<u32>> {
 pub enum Outcome {
     SetUp(Load),
     Ran(Box<Summary>),
+    Searched(Search),
 }
 
 impl Args {
@@ -121,6 +130,9 @@ impl Args {
             let records =
                 self.merge.iter().map(|file| read(file).with_context(|| format!("reading {file:?}")));
             return Ok(Outcome::Ran(Summary::of(&records.collect::<Result<Vec<_>>>()?, &questions)?.into()));
+        }
+        if !self.find.is_empty() {
+            return Ok(Outcome::Searched(Search::of(&connect.await?.0, &self.find).await?));
         }
         let Args { shape, seconds, files, clients, hot_agents, hot_rate, seed, beside, beside_files, .. } =
             self;
@@ -154,7 +166,8 @@ impl Args {
         let load = options.load(self.rate.unwrap_or(hot_rate.unwrap_or(0.0).max(1000.0)), 10)?;
         let (sponsor, url, watcher) = connect.await?;
         questions.check(load.seconds, sponsor.cluster().layout().layout.regions().len())?;
-        let bench = Bench { sponsor, url, share, digests: !self.no_digests, watcher };
+        let ledger = self.acknowledged.as_deref().map(Ledger::open).transpose()?.map(Into::into);
+        let bench = Bench { sponsor, url, share, digests: !self.no_digests, ledger, watcher };
         if self.setup_only {
             bench.set_up(&load).await?;
             return Ok(Outcome::SetUp(load));

@@ -72,7 +72,7 @@ fn keeping_the_tree(conflict: &Conflict) -> Choice {
 
 async fn choose(run: &Run, agent: &Agent, seen: &Seen, choice: Choice) -> Result<Landed> {
     let landed = run.timed(Timing::Decision, agent.client.choose(seen, choice, "")).await?;
-    run.slice().add(Count::Acknowledged, landed.saved.into());
+    run.note_if_saved(&landed);
     Ok(landed)
 }
 

@@ -22,6 +22,7 @@ mod histogram;
 mod hot;
 mod inspect;
 mod land;
+mod ledger;
 mod load;
 mod meter;
 mod probe;
@@ -48,6 +49,7 @@ use tokio::time::{Instant, sleep_until};
 pub use crate::args::{Args, Outcome};
 pub use crate::backlog::Backlog;
 pub use crate::histogram::Percentiles;
+pub use crate::ledger::{Ledger, Search};
 pub use crate::load::{Beside, Load, Options, Shape, Share};
 use crate::meter::own_cpu_seconds;
 pub use crate::record::{Count, Record, Timing};
@@ -80,6 +82,7 @@ pub struct Bench {
     pub share: Share,
     /// Whether to compare the regions' digests, and the count of operations, at the end.
     pub digests: bool,
+    pub ledger: Option<Arc<Ledger>>,
     pub watcher: Watcher,
 }
 
@@ -121,7 +124,7 @@ impl Bench {
         reporter.write(&Line::Header(header.clone()))?;
 
         (self.watcher)(Event::Stage("waiting for the start"));
-        let run = Arc::new(Run::new(self.sponsor.clone(), &header, instant_of(start)?, staff, files));
+        let run = Arc::new(Run::new(self, &header, instant_of(start)?, staff, files));
         if let Some(late) = Instant::now().checked_duration_since(run.start) {
             run.slice().note_error(
                 Count::OtherFailed,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
-use ogv_client::Client;
+use ogv_client::{Client, Landed};
 use ogv_core::{Error, FileView, OpId};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use rand::SeedableRng;
@@ -23,10 +23,12 @@ use crate::probe::Probes;
 use crate::record::{Count, Header, Slice, Timing};
 use crate::schedule::Skew;
 use crate::setup::Staff;
+use crate::{Bench, Ledger};
 
 pub struct Run {
     /// For what is no part of the load.
     pub sponsor: Client,
+    pub ledger: Option<Arc<Ledger>>,
     pub load: Load,
     pub regions: Vec<String>,
     pub start: Instant,
@@ -52,10 +54,11 @@ pub struct Run {
 }
 
 impl Run {
-    pub fn new(sponsor: Client, header: &Header, start: Instant, staff: Staff, files: Files) -> Self {
+    pub fn new(bench: &Bench, header: &Header, start: Instant, staff: Staff, files: Files) -> Self {
         let load = header.load.clone();
         Self {
-            sponsor,
+            sponsor: bench.sponsor.clone(),
+            ledger: bench.ledger.clone(),
             regions: header.regions.clone(),
             start,
             end: start + Duration::from_secs(load.seconds.into()),
@@ -102,6 +105,14 @@ impl Run {
 
     pub fn count(&self, what: Count) {
         self.slice().add(what, 1);
+    }
+
+    /// Takes the answer to a change of any kind.
+    pub fn note_if_saved(&self, landed: &Landed) {
+        if landed.saved {
+            self.count(Count::Acknowledged);
+            self.ledger.iter().for_each(|ledger| ledger.add(landed.op));
+        }
     }
 
     pub fn total(&self, what: Count) -> u64 {

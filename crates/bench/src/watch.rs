@@ -93,7 +93,8 @@ impl Reporter {
     }
 
     pub fn flush(&mut self, run: &Run, slices: &[Slice]) -> Result<()> {
-        slices[self.reported..].iter().try_for_each(|slice| self.next(run, slice.clone()))
+        slices[self.reported..].iter().try_for_each(|slice| self.next(run, slice.clone()))?;
+        Ok(run.ledger.iter().try_for_each(|ledger| ledger.write())?)
     }
 
     fn next(&mut self, run: &Run, slice: Slice) -> Result<()> {
@@ -103,7 +104,8 @@ impl Reporter {
             let moment = Moment::of(&slice, second, run.slice_seconds.min(run.load.seconds - second));
             (self.watcher)(Event::Running { load: &run.load, moment });
         }
-        self.write(&Line::Slice(slice))
+        self.write(&Line::Slice(slice))?;
+        Ok(run.ledger.iter().try_for_each(|ledger| ledger.write())?)
     }
 }
 

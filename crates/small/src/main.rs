@@ -48,6 +48,10 @@ async fn bench(url: Option<String>, args: ogv_bench::Args) -> Result<()> {
     };
     match args.run(connect).await? {
         Outcome::SetUp(load) => println!("{}", json!({"load": load})),
+        Outcome::Searched(search) => {
+            println!("{}", serde_json::to_string(&search)?);
+            ensure!(search.missing == 0, "acknowledged operations are missing");
+        }
         Outcome::Ran(summary) => {
             println!("{}", serde_json::to_string(&summary)?);
             ensure!(summary.whole.wrong == 0, "{} answers were wrong", summary.whole.wrong);

@@ -19,6 +19,17 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             cx.print(&json!({"load": load}), |out| Ok(writeln!(out, "This part's keys and files are in.")?))
         }
         Outcome::Ran(summary) => conclude(&summary, cx),
+        Outcome::Searched(search) => {
+            cx.print(&search, |out| {
+                writeln!(
+                    out,
+                    "{} look-ups in all regions, of which {} found nothing",
+                    search.sought, search.missing
+                )?;
+                search.missing_examples.iter().try_for_each(|it| Ok(writeln!(out, "  {it}")?))
+            })?;
+            fail_if_any(search.missing, "acknowledged operations are missing")
+        }
     }
 }
 
@@ -47,9 +58,13 @@ fn watcher() -> Watcher {
 
 fn conclude(summary: &Summary, cx: &Context) -> Result<()> {
     cx.print(summary, |out| show(summary, out))?;
-    if summary.whole.wrong > 0 {
+    fail_if_any(summary.whole.wrong, "answers were wrong")
+}
+
+fn fail_if_any(count: u64, what: &str) -> Result<()> {
+    if count > 0 {
         // The figures are this command's one JSON value, so the failure is not reported as another.
-        output::to_stderr(style::BAD, "error", format!("{} answers were wrong", summary.whole.wrong));
+        output::to_stderr(style::BAD, "error", format!("{count} {what}"));
         std::process::exit(1);
     }
     Ok(())

@@ -35,7 +35,10 @@ fn parts_that_share_only_the_repository_add_up() {
     let cluster = Cluster::single();
     let ogv = &cluster.ogv;
     std::thread::scope(|scope| {
-        for part in [["--part=1/2", "--report=a"], ["--part=2/2", "--report=b"]] {
+        for part in [
+            ["--part=1/2", "--report=a", "--acknowledged=a.ids"],
+            ["--part=2/2", "--report=b", "--acknowledged=b.ids"],
+        ] {
             scope.spawn(move || assert_eq!(ogv.json(&[&SMALL[..], &part].concat())["complete"], false));
         }
     });
@@ -44,6 +47,11 @@ fn parts_that_share_only_the_repository_add_up() {
     let due = ["ordinary", "hot"].map(|kind| summary["times"][kind]["count"].as_u64().unwrap());
     assert!((250..350).contains(&(due[0] + due[1])), "{due:?}");
     assert_eq!(ogv.error(&["bench", "--merge", "a", "a"])["code"], "invalid");
+
+    let search = ogv.json(&["bench", "--find", "a.ids", "b.ids"]);
+    assert_eq!((&search["sought"], &search["missing"]), (&summary["counts"]["acknowledged"], &0.into()));
+    ogv.write("lost.ids", "x".repeat(32));
+    assert_eq!(ogv.run(&["bench", "--find", "a.ids", "lost.ids"]).code, Some(1));
 
     // Acknowledged changes that the repository lacks are a wrong answer.
     ogv.write("a", ogv.read("a").replacen(r#""acknowledged":"#, r#""acknowledged":100"#, 1));

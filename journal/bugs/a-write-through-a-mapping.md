@@ -8,7 +8,7 @@ Found by a tester of clients. If a command ran while a file was mapped, later wr
 
 **Fix.** A file's times are not trusted if it had a writer when it was read. Only Linux tells that, and only to the file's owner.
 
-On a tmpfs even the first write changes no time, if the page was read before. There a scan compares contents, and so does the tree that a queue tests in. An overlay does not tell what lies beneath it, and is trusted.
+On a tmpfs even the first write changes no time, if the page was read before. There a scan compares contents, and so does the tree that a queue tests in. An overlay does not tell what lies beneath it, so each command tries such a write on a file of its own there.
 
 **Cost.** On a tmpfs each scan reads every file. Elsewhere, four more system calls for each file that is hashed; not measured.
 

@@ -3,8 +3,14 @@
 #![allow(unsafe_code)]
 
 use std::fs::File;
+use std::io;
 use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::LazyLock;
+use std::time::SystemTime;
+
+use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 
 /// What all programs have written, and no disk has yet.
 pub fn unwritten_bytes() -> Option<u64> {
@@ -66,11 +72,33 @@ pub fn has_writer(_: File) -> Option<bool> {
 
 /// Whether a file on this disk can change and keep its times. A disk in memory maps a page writable as soon as it is
 /// read, so a write through that mapping goes unnoticed.
-pub fn hides_writes(on_disk: impl AsFd) -> bool {
+///
+/// An overlay does not say what lies beneath it, so that is tried with a file in `scratch`, a directory on it. One that
+/// cannot be tried is not trusted.
+pub fn hides_writes(on_disk: impl AsFd, scratch: Option<&Path>) -> bool {
     // tmpfs, ramfs and hugetlbfs.
     const IN_MEMORY: [u32; 3] = [0x0102_1994, 0x8584_58F6, 0x9584_58F6];
-    cfg!(target_os = "linux")
-        && rustix::fs::fstatfs(on_disk).is_ok_and(|disk| IN_MEMORY.contains(&(disk.f_type as u32)))
+    const OVERLAY: u32 = 0x794C_7630;
+    match rustix::fs::fstatfs(on_disk).map(|disk| disk.f_type as u32) {
+        _ if cfg!(not(target_os = "linux")) => false,
+        Ok(OVERLAY) => !scratch.is_some_and(|it| shows_a_mapped_write(it).unwrap_or(false)),
+        kind => kind.is_ok_and(|kind| IN_MEMORY.contains(&kind)),
+    }
+}
+
+fn shows_a_mapped_write(directory: &Path) -> io::Result<bool> {
+    let file = tempfile::tempfile_in(directory)?;
+    file.write_all_at(&[0], 0)?;
+    file.set_modified(SystemTime::UNIX_EPOCH)?;
+    let rights = ProtFlags::READ | ProtFlags::WRITE;
+    // SAFETY: the file has that one byte, no other program can name it, and the mapping is not used once it is removed.
+    unsafe {
+        let byte = mmap(std::ptr::null_mut(), 1, rights, MapFlags::SHARED, &file, 0)?.cast::<u8>();
+        // As one instruction, they would fault as a write.
+        byte.write_volatile(std::hint::black_box(byte.read_volatile()) + 1);
+        munmap(byte.cast(), 1)?;
+    }
+    Ok(file.metadata()?.modified()? != SystemTime::UNIX_EPOCH)
 }
 
 /// As it was before this command wrote its first file.

@@ -7,7 +7,7 @@ use rayon::prelude::*;
 
 use crate::WorkingCopy;
 use crate::apply::IN_THE_WAY;
-use crate::stage::{Candidate, Verdict};
+use crate::stage::{Candidate, GONE_HERE, Verdict};
 use crate::step::Step;
 use crate::tree::split;
 
@@ -26,7 +26,8 @@ impl WorkingCopy {
         let own_mount = self.tree.mount_of(&".ogv".into());
         let look = |(at, (candidate, verdict)): (usize, &mut (Candidate, Verdict))| {
             // A file that a mount hides looks deleted, and so may have no step.
-            let forgets = matches!(verdict, Verdict::Record { tracked: None, .. } | Verdict::Step(_));
+            let forgets = matches!(verdict, Verdict::Record { tracked: None, .. } | Verdict::Step(_))
+                || matches!(verdict, Verdict::Leave(reason) if reason == GONE_HERE);
             let place = candidate.here.iter().filter(|_| forgets).map(|here| &here.1);
             let arriving = verdict.step().and_then(Step::arriving);
             if place.chain(arriving).any(|path| self.tree.is_elsewhere(path, own_mount))

@@ -202,7 +202,12 @@ impl<'a> Scan<'a> {
         }
         record.directories.par_iter().filter(|it| self.wants(path, it.0)).try_for_each(|&(name, at)| {
             let inner = here.enter(name);
-            let handle = tree::open_directory(handle, name).map_err(failed("open", &inner.directory))?;
+            let handle = match tree::open_directory(handle, name) {
+                Err(_) if masks::is_shut(handle, name) => {
+                    return self.skip(inner.directory.clone(), masks::SHUT);
+                }
+                opened => opened.map_err(failed("open", &inner.directory))?,
+            };
             self.visit(handle.filter(|_| listed(name, true)), &inner, Some(at))
         })?;
         let others = record.others.par_iter().filter(|other| self.wants(path, other.name));
@@ -250,8 +255,10 @@ impl<'a> Scan<'a> {
         let stamp = self.index.and_then(|(_, began)| local.stamp.settled(began));
         // Further writes through a mapping need not change its times.
         let stamp = stamp.filter(|_| !hides_writes && !tree::has_writer(handle, name));
-        let hash =
-            tree::reader(handle, name, local.mode).and_then(tree::hash).map_err(failed("read", path()))?;
+        let hash = match tree::reader(handle, name, local.mode).and_then(tree::hash) {
+            Err(_) if masks::is_shut(handle, name) => return self.skip(path(), masks::SHUT).map(|()| false),
+            read => read.map_err(failed("read", path()))?,
+        };
         if (hash, local.mode) != (tracked.hash, tracked.mode) {
             if local.stamp.size == 0 && self.is_hidden(handle, name, &path()) {
                 return self.skip(path(), masks::HIDDEN).map(|()| false);
@@ -304,6 +311,9 @@ impl<'a> Scan<'a> {
         let is_uncommitted = self.ask_git.is_some() && !here.is_committed(&path);
         if is_uncommitted && here.ignores(&path, is_directory)? {
             return skip(path, IGNORED);
+        }
+        if masks::is_shut(handle, name) {
+            return skip(path, masks::SHUT);
         }
         if is_directory {
             let inner = tree::open_directory(handle, name).map_err(failed("open", &path))?;

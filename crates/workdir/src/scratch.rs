@@ -85,7 +85,8 @@ impl Scratch {
         }
         let mut fetched = base
             .fetch(missing.map(|(path, &(file, mode))| (file, Entry { path: path.clone(), mode })).collect());
-        let (mut left_out, hides_writes) = (Vec::new(), linux::hides_writes(&clock));
+        let (mut left_out, hides_writes) =
+            (Vec::new(), linux::hides_writes(&clock, Some(&tree.locate(&RepoPath::default()))));
         while let Some(some) = fetched.try_next().await? {
             for (path, stamp) in
                 write(base, &tree, some.into_iter().map(|it| (it.entry, it.content)).collect()).await?

@@ -24,7 +24,7 @@ use crate::{SyncTo, WorkingCopy, overlap, tree};
 const CLASH: &str = "your changes clash with newer ones; `ogv sync --merge` merges them here, and a land records the conflict";
 const EQUAL: &str = "a change of yours equals a newer one; `ogv sync --merge` counts the two as one, and a land records the conflict";
 const GONE_THERE: &str = "you changed it, and it is gone from the tree; land it to record the conflict";
-const GONE_HERE: &str =
+pub const GONE_HERE: &str =
     "you deleted or moved it, and others changed it; land that, or sync with --discard or --merge";
 const ALREADY_THERE: &str = "you have changed it to what that cut has, and going back would lose your change";
 const PARTLY_THERE: &str =

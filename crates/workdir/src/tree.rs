@@ -58,8 +58,8 @@ impl Tree {
         let folds = fs::statat(&root, ".OGV", AtFlags::SYMLINK_NOFOLLOW).is_ok();
         let probe = stat(&root, b".ogv/lock").ok().flatten().as_ref().and_then(Local::of);
         let loses_modes = probe.is_some_and(|lock| lock.mode == Mode::Executable) && !keeps_modes(&root);
-        let disk =
-            (fs::fstat(&root).map_err(failed("open", path.display()))?.st_dev, linux::hides_writes(&root));
+        let device = fs::fstat(&root).map_err(failed("open", path.display()))?.st_dev;
+        let disk = (device, linux::hides_writes(&root, Some(&path.join(".ogv"))));
         Ok(Self { root, disk, path: path.into(), loses_modes, spellings: folds.then(Mutex::default) })
     }
 
@@ -81,7 +81,7 @@ impl Tree {
 
     /// As [`linux::hides_writes`], with no call unless the directory is on another disk than the root.
     pub fn hides_writes(&self, directory: &OwnedFd, stat: &Stat) -> bool {
-        if stat.st_dev == self.disk.0 { self.disk.1 } else { linux::hides_writes(directory) }
+        if stat.st_dev == self.disk.0 { self.disk.1 } else { linux::hides_writes(directory, None) }
     }
 
     pub fn loses_modes(&self) -> bool {
@@ -117,7 +117,10 @@ impl Tree {
             }
             Ok(Some(handle))
         };
-        open().map_err(failed("open", path))
+        match open() {
+            Err(_) if !create && self.is_shut(path) => Ok(None),
+            opened => opened.map_err(failed("open", path)),
+        }
     }
 
     fn is_spelled(&self, parent: &OwnedFd, path: &RepoPath) -> rustix::io::Result<bool> {
@@ -148,7 +151,10 @@ impl Tree {
     /// The file's bytes or the link's target, and its stamp from before they are read.
     pub fn reader(&self, path: &RepoPath) -> Result<Option<(Local, Reader)>> {
         let Some((parent, local)) = self.find(path)? else { return Ok(None) };
-        Ok(Some((local, reader(&parent, split(path).1, local.mode).map_err(failed("read", path))?)))
+        match reader(&parent, split(path).1, local.mode) {
+            Err(_) if self.is_shut(path) => Ok(None),
+            opened => Ok(Some((local, opened.map_err(failed("read", path))?))),
+        }
     }
 
     pub fn read(&self, path: &RepoPath) -> Result<Option<Vec<u8>>> {

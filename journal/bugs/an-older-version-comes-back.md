@@ -27,6 +27,9 @@ Two silent reverts were left, and each needs a version that the file never had. 
 
 A file that had only moved the new lines was refused too, which stopped a run of `checks.real_input`. So a file that has all the new lines of one place, anywhere, counts as an edit of the new version.
 
+A version from before the clone is one that the copy never had. A land reads each file's gaps anyway, and those show whether it changes every place of the newest edit. Only then does it fetch the last 16 versions, and note them as a sync would have.
+Going by an old time or by an old commit of Git's needs no call, but misses a plain `cp`, and refuses every unpacked update of vendored code. Fetching earlier versions in the clone would make each clone several times as dear.
+
 **Test.** In `checks/bugs/tests/copies/`: `older-version-that-comes-back-reverts-nothing.py`, `older-version-that-a-sync-has-merged-reverts-nothing.py`, `edit-after-git-restore-reverts-nothing-in-silence.py`, `hard-linked-copy-reverts-nothing.py` and `copy-with-linked-data-reverts-nothing.py`.
 
 **Cost.** To take back by hand all that a sync brought to a file gives the same bytes, so that file must be named. Three of about 400 tests with working copies did that, and now name it.

@@ -21,6 +21,7 @@ mod deadline;
 mod decide;
 mod differences;
 mod dropped;
+mod earlier;
 mod files;
 mod forbidden;
 mod home;

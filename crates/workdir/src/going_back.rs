@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use ogv_client::Client;
 use ogv_core::api::Content;
 use ogv_core::{Entry, Hash, RepoPath, Result, fail};
 use rayon::prelude::*;
@@ -10,6 +12,7 @@ use rustc_hash::FxHashMap;
 use crate::changes::{Change, Now, Was};
 use crate::outdated::{Key, Outdated, TEXTS, carried, is_made_from, with_clashes};
 use crate::stage::{Candidate, Trouble, Verdict};
+use crate::tracked::hash_of;
 use crate::{Land, WorkingCopy};
 
 /// How many paths a refusal names.
@@ -18,6 +21,8 @@ const NAMED: usize = 8;
 const NEWEST: usize = 2;
 /// The files whose texts are in memory together.
 const AT_ONCE: usize = 4096;
+/// The files whose versions from before the clone are fetched together.
+const FETCHED: usize = 8;
 
 /// `None` unless the change has bytes that may be old.
 fn key_of(change: &Change) -> Option<Key> {
@@ -136,7 +141,7 @@ impl WorkingCopy {
             paths.extend((back.len() > NAMED).then(|| format!("and {} more", back.len() - NAMED)));
             fail!(
                 Invalid,
-                "nothing has landed, as this takes back what an earlier sync or land did to {}, as a stale editor, a backup or `git checkout` would",
+                "nothing has landed, as this takes back what earlier work did to {}, as a stale editor, a backup or `git checkout` would",
                 paths.join(", ");
                 "`ogv diff PATH` shows it; if you mean it, run `ogv land -m WHY . PATH...` at the top of the copy, where the `.` takes your other changes too; if not, mend the file, throw its changes away with `ogv sync --discard PATH`, or remove it if it is new"
             );
@@ -146,6 +151,37 @@ impl WorkingCopy {
         let meant =
             meant.flat_map(|(it, origins)| origins.into_iter().filter_map(|hash| Some((key_of(it)?, hash))));
         Outdated::of(&self.home).forget(meant).map(|()| gone_back)
+    }
+
+    /// Notes as outdated what the files had before the clone, and refuses the changes that go back to it. Each comes with
+    /// the stamp of the edit that it overwrites. Only the cluster has those versions, so no other file's are fetched.
+    pub(crate) async fn refuse_going_before_the_clone(
+        &self,
+        client: &Client,
+        overwriting: Vec<(&Change, u64)>,
+        how: &Land<'_>,
+    ) -> Result<Vec<RepoPath>> {
+        let (outdated, cloned) = (Outdated::of(&self.home), self.home.set_up_at()?);
+        let older = overwriting.into_iter().filter(|(_, stamp)| *stamp <= cloned);
+        let mut older = Vec::from_iter(older.filter_map(|(it, _)| Some((it, it.was.as_ref()?, key_of(it)?))));
+        let known = outdated.versions(older.iter().map(|it| it.2))?;
+        older.retain(|(_, _, key)| known[key].is_empty());
+        let fetch = |&(_, was, key): &(&Change, &Was, Key)| {
+            let (trail, current) = (self.state.trail(was.tracked.file), was.tracked.hash);
+            client.earlier_versions(trail, TEXTS).map_ok(move |versions| {
+                let hashed = versions.into_iter().rev().map(|it| (hash_of(&it), it));
+                let kept =
+                    hashed.filter(|it| it.0 != current).inspect(|it| self.bases.keep(&it.0, it.1.clone()));
+                Vec::from_iter(kept.map(|it| (key, it.0)))
+            })
+        };
+        let records: Vec<_> = stream::iter(&older).map(fetch).buffered(FETCHED).try_concat().await?;
+        if records.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.bases.finish();
+        outdated.note(records.into_iter())?;
+        self.refuse_going_back(&Vec::from_iter(older.iter().map(|it| it.0.clone())), how)
     }
 
     /// For each change, the versions that syncs have replaced and that it goes back to.

@@ -62,6 +62,12 @@ impl Home {
         Ok(Some(Self { root: root.into(), settings: Settings { url, key: key.map(|key| root.join(key)) } }))
     }
 
+    /// When the copy was made, or last given another address or key, as a stamp.
+    pub(crate) fn set_up_at(&self) -> Result<u64> {
+        let settings = fs::metadata(self.file(SETTINGS)).map_err(failed("read", SETTINGS))?;
+        Ok((settings.mtime() * 1000 + settings.mtime_nsec() / 1_000_000).max(0) as u64)
+    }
+
     pub(crate) fn save(&self) -> Result<()> {
         // A key within the working copy moves with it.
         let key = self.settings.key.as_deref().map(|key| key.strip_prefix(&self.root).unwrap_or(key).into());

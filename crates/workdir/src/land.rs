@@ -61,6 +61,14 @@ pub struct Landing {
     is_to_part: bool,
 }
 
+struct Drafted<'c> {
+    outcomes: Vec<Outcome>,
+    /// The changes that need a land of their own.
+    left_out: VecDeque<&'c Change>,
+    /// The named files that go back to a version from before the clone.
+    gone_back: Vec<RepoPath>,
+}
+
 impl WorkingCopy {
     /// Never touches the files, but to finish a sync that was killed.
     ///
@@ -202,7 +210,9 @@ impl WorkingCopy {
         }
         let (current, moves) = (client.token(), self.moved_directories(&files, how.scopes)?);
         landing.changes = files.iter().map(|it| self.as_listed(it)).collect();
-        let (outcomes, mut left_out) = self.draft(client, how, &mut land, &current, &files, progress).await?;
+        let Drafted { outcomes, mut left_out, gone_back } =
+            self.draft(client, how, &mut land, &current, &files, progress).await?;
+        landing.gone_back.extend(gone_back);
         if !land.on_held_change.is_empty() {
             return Ok(Err(Recall::Of(land.on_held_change)));
         }
@@ -277,7 +287,8 @@ impl WorkingCopy {
     ) -> Result<Option<Landed>> {
         let alone = std::slice::from_ref(change);
         let (mut land, current) = (self.succession(client, how, alone).await?, client.token());
-        let (outcomes, _) = self.draft(client, how, &mut land, &current, alone, &|_, _| {}).await?;
+        let Drafted { outcomes, .. } =
+            self.draft(client, how, &mut land, &current, alone, &|_, _| {}).await?;
         if !land.on_held_change.is_empty() {
             return Client::decided_meanwhile();
         }
@@ -318,7 +329,6 @@ impl WorkingCopy {
     }
 
     /// Adds the changes to `land`, a batch at a time. Much text is saved ahead in parts, and is never all in memory.
-    /// Also gives the changes that `land` has left out.
     async fn draft<'c>(
         &self,
         client: &Client,
@@ -327,8 +337,8 @@ impl WorkingCopy {
         current: &Token,
         changes: &'c [Change],
         progress: Progress<'_>,
-    ) -> Result<(Vec<Outcome>, VecDeque<&'c Change>)> {
-        let mut left_out = VecDeque::new();
+    ) -> Result<Drafted<'c>> {
+        let (mut left_out, mut gone_back) = (VecDeque::new(), Vec::new());
         let (began, mut outcomes, mut rest) = (DiskTime::now(&self.lock)?, Vec::new(), changes);
         while !rest.is_empty() {
             let mut bytes = 0;
@@ -345,6 +355,8 @@ impl WorkingCopy {
             let read: Vec<_> = reads.buffered(UPLOADS).try_collect().await?;
             let (locals, records): (Vec<Local>, Vec<Outcome>) = read.into_iter().unzip();
             let footings = client.add_local(land, current, locals).await?;
+            let overwriting = batch.iter().zip(&footings).filter_map(|(it, on)| Some((it, on.overwrites?)));
+            gone_back.extend(self.refuse_going_before_the_clone(client, overwriting.collect(), how).await?);
             for ((change, record), footing) in batch.iter().zip(records).zip(footings) {
                 match footing {
                     Footing { is_left_out: true, .. } => left_out.push_back(change),
@@ -359,7 +371,7 @@ impl WorkingCopy {
             progress(outcomes.len(), changes.len());
         }
         self.bases.finish();
-        Ok((outcomes, left_out))
+        Ok(Drafted { outcomes, left_out, gone_back })
     }
 
     /// With no client, nothing is saved.

@@ -1,8 +1,6 @@
 """Git has `f` from before Ada's line. Bob clones after that line, and Git puts the old `f` back.
 Wrong: his land takes Ada's line out of the tree. Right: it is refused until he names the file. CONTROL=1: nothing is put back."""
 
-# Known issue: If Git or a backup puts back a version of a file from before your clone, `land` takes it for your own edit, and so reverts what came since. Look at `ogv diff` first, or undo the land. [lost work]
-
 from desk import *
 
 os.environ |= {"GIT_CONFIG_GLOBAL": "/dev/null", "GIT_CONFIG_NOSYSTEM": "1"}

@@ -120,7 +120,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         return cx.print(&nothing, |out| Ok(writeln!(out, "Nothing to land")?));
     };
     if !gone_back.is_empty() {
-        warn(&format!("this takes back what an earlier sync or land did to {}", named(&gone_back)));
+        warn(&format!("this takes back what earlier work did to {}", named(&gone_back)));
     }
     let ending = if args.fail_if_held && landed.held { Err(Held.into()) } else { Ok(()) };
     if cx.json {

@@ -1,6 +1,7 @@
 //! What a node asks of its disk. [`RealDisk`] is a directory; [`MemoryDisk`] is for tests, and loses writes.
 
 mod account;
+mod cores;
 mod lasting;
 mod memory;
 mod real;
@@ -10,6 +11,7 @@ use std::io;
 use std::sync::Arc;
 
 pub use account::Account;
+pub use cores::Cores;
 use futures::future::BoxFuture;
 pub use memory::{DiskFaults, MemoryDisk};
 pub use real::{RealDisk, make_directories, sync_name};

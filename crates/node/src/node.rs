@@ -59,8 +59,9 @@ impl Node {
         let layout = Arc::new(topology.layout().clone());
         let (vitals, views) = (Arc::<Vitals>::default(), Arc::<Views>::default());
 
-        let scheduler = Scheduler::start(tuning.work_bytes, tuning.cores);
         let peers = Arc::new(Peers::new(id, network, topology));
+        let known = peers.clone();
+        let scheduler = Scheduler::start(tuning.work_bytes, tuning.cores, move || known.nearest_abroad());
         let store = ogv_store::Config {
             me: id,
             layout,

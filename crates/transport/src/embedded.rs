@@ -16,6 +16,13 @@ use crate::{Client, Cluster, Options};
 
 const ROOM_WAIT: Duration = Duration::from_secs(5);
 
+tokio::task_local!(static HAS_BEGUN: bool);
+
+/// For a node that answers a client inside it: what [`Approach::has_begun`](ogv_core::api::Approach) would say.
+pub fn caller_has_begun() -> bool {
+    HAS_BEGUN.try_get().unwrap_or(false)
+}
+
 #[derive(Clone)]
 pub(crate) struct Answerer {
     answer: Arc<dyn Fn(Request) -> BoxFuture<'static, Result<Response>> + Send + Sync>,
@@ -31,15 +38,15 @@ impl Answerer {
     }
 
     /// Answers `chain` as a node would.
-    pub(crate) async fn answer(&self, chain: &Chain, retry: &Retry) -> Result<Answers> {
+    pub(crate) async fn answer(&self, chain: &Chain, has_begun: bool, retry: &Retry) -> Result<Answers> {
         let (mut token, mut replies) = (chain.token.clone(), Vec::new());
         let is_repeat = retry.copies.begin();
         for mut call in chain.calls.iter().cloned() {
             if let Call::Save(saving) = &mut call {
                 saving.note_attempt(is_repeat, retry.began.elapsed().as_millis() as u32);
             }
-            let reply = match (self.answer)(Request { token: token.clone(), exact: chain.exact, call }).await
-            {
+            let answer = (self.answer)(Request { token: token.clone(), exact: chain.exact, call });
+            let reply = match HAS_BEGUN.scope(has_begun, answer).await {
                 Err(error) if replies.is_empty() => return Err(error),
                 answer => answer.map(|response| {
                     token = response.token;

@@ -31,13 +31,14 @@ mod spread;
 mod submit;
 mod tags;
 mod tuning;
+mod turnstile;
 
 pub use authors::Authors;
 pub use calls::{INCOMPLETE, PARALLEL, in_order};
 pub use client::Client;
 pub use cluster::{Cluster, Options};
 pub use dossier::Enclosures;
-pub use embedded::Embedded;
+pub use embedded::{Embedded, caller_has_begun};
 pub use files::CheckedOut;
 pub use lens::Lens;
 pub use queries::FileReads;

@@ -1,10 +1,12 @@
 //! What a node has last said of its load.
 
+use std::time::Duration;
+
 use ogv_core::api::News;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::tuning::{OVERLOAD_MEMORY, PUSH_MEMORY, REPULSION_MEMORY};
+use crate::tuning::{OVERLOAD_MEMORY, PUSH_MEMORY, QUEUE_PATIENCE, REPULSION_MEMORY};
 
 #[derive(Default)]
 pub(crate) struct Load(Mutex<Said>);
@@ -33,6 +35,14 @@ impl Load {
         self.0.lock().overloaded.is_some_and(|until| Instant::now() < until)
     }
 
+    /// How long a call that has so much time `left` may wait at the node. It is zero unless the node is overloaded.
+    pub(crate) fn patience(&self, left: impl FnOnce() -> Duration) -> Duration {
+        let believed = self.0.lock().overloaded.map_or(Duration::ZERO, |until| until - Instant::now());
+        // A refusal must be back before the deadline, as it says more than a silence.
+        let most = || (left() * 3 / 4).clamp(Duration::from_millis(1), QUEUE_PATIENCE);
+        if believed.is_zero() { believed } else { believed.min(most()) }
+    }
+
     /// The share of its own clients that should leave it. That fades quickly, as those who have left hear no more from it.
     pub(crate) fn push(&self) -> f64 {
         self.faded(PUSH_MEMORY)
@@ -43,7 +53,7 @@ impl Load {
         self.faded(REPULSION_MEMORY)
     }
 
-    fn faded(&self, memory: std::time::Duration) -> f64 {
+    fn faded(&self, memory: Duration) -> f64 {
         self.0
             .lock()
             .pressure

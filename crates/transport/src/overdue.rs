@@ -26,6 +26,8 @@ pub(crate) struct Watch<'a> {
     pub(crate) poll: Option<Duration>,
     /// The node is in another region, and the next is a neighbour that is quicker while this one is being connected.
     pub(crate) is_detour: bool,
+    /// It is new work for a node that is overloaded, where it may wait for seconds.
+    pub(crate) may_queue: bool,
     pub(crate) sent: Instant,
     /// If two nodes are slow, so most likely is a third.
     pub(crate) is_first: bool,
@@ -60,6 +62,10 @@ impl Watch<'_> {
     }
 
     fn expected(&self) -> Duration {
+        // Timers and pings for all that waits would be a large part of an overload.
+        if self.may_queue {
+            return CALL_PING;
+        }
         let usual = match self.pace {
             Pace::Quick => self.peer.reads.usual().unwrap_or(FIRST_GUESS[0]),
             _ => self.peer.writes.usual().unwrap_or(FIRST_GUESS[1]),
@@ -75,7 +81,7 @@ impl Watch<'_> {
     async fn dead(&self) {
         let mut wait = self.peer.reads.grace() + 2 * self.peer.reads.usual().unwrap_or(HEDGE_DELAY / 2);
         // A watcher that leaves a node has to catch up, so thousands must not leave one that is only overloaded.
-        if self.pace == Pace::Poll && self.peer.load.is_overloaded() {
+        if self.may_queue || self.pace == Pace::Poll && self.peer.load.is_overloaded() {
             wait = wait.max(LONGEST_PING_WAIT);
         }
         loop {
@@ -130,7 +136,8 @@ impl Watch<'_> {
             if !stays && (due >= deadline || self.may_leave(is_write)) {
                 return;
             }
-            due = Instant::now() + if is_excused { HEDGE_DELAY } else { WATCH };
+            let excused = if self.may_queue { LONGEST_PING_WAIT } else { HEDGE_DELAY };
+            due = Instant::now() + if is_excused { excused } else { WATCH };
         }
     }
 

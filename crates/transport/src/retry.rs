@@ -180,6 +180,11 @@ impl Retry {
         }
     }
 
+    /// Until its deadline.
+    pub(crate) fn left(&self) -> Duration {
+        self.timeout.saturating_sub(self.began.elapsed())
+    }
+
     pub(crate) fn has_met_overload(&self) -> bool {
         self.last.as_ref().is_some_and(|error| error.code == Code::Overloaded)
     }

@@ -35,6 +35,8 @@ pub const WATCH: Duration = Duration::from_millis(25);
 
 /// How long a node's word that it is overloaded is believed. It covers the longest wait that a node asks for.
 pub const OVERLOAD_MEMORY: Duration = Duration::from_secs(12);
+/// The longest that a call waits in such a node's queue before it would rather be told when to come back.
+pub const QUEUE_PATIENCE: Duration = Duration::from_secs(6);
 /// A node's highest pressure fades over this long for its own clients, and over this long for those of other nodes.
 pub const PUSH_MEMORY: Duration = Duration::from_secs(5);
 pub const REPULSION_MEMORY: Duration = Duration::from_secs(30);

@@ -97,6 +97,10 @@ pub struct Approach {
     pub has_choice: bool,
     /// It has lately met grants that it did not know, and would have to ask about those in the next conflict too.
     pub lacks_authors: bool,
+    /// It is a step of a landing or a decision, whose edit would grow stale while it waited. So it goes before new work.
+    pub has_begun: bool,
+    /// The client knows that the node is overloaded, and will not take a wait of so long for a fault. Otherwise it is 0.
+    pub patience_ms: u16,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

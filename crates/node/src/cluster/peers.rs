@@ -143,6 +143,11 @@ impl Peers {
         self.round_trips.read().values().max().copied().unwrap_or_default()
     }
 
+    /// The nearest node in another region that still answers, of those that this one deals with.
+    pub fn nearest_abroad(&self) -> Option<NodeId> {
+        self.by_distance(&self.topology().envoys).into_iter().find(|&envoy| !self.is_down(envoy))
+    }
+
     /// `route`, with the other regions in the order of their distance.
     pub fn by_distance(&self, route: &[NodeId]) -> Vec<NodeId> {
         let (topology, mut route) = (self.topology(), route.to_vec());

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::cluster::Mover;
 use crate::feed::Wait;
 use crate::rpc::{Service, kinds};
-use crate::scheduler::{ComeBack, Permit};
+use crate::scheduler::{Arrival, ComeBack, Permit, Place};
 use crate::views::LiveView;
 use crate::work::sized;
 
@@ -46,13 +46,14 @@ impl Service {
     }
 
     async fn answer_in_turn(&self, key: PublicKey, request: Request) -> Result<Response> {
-        let (began, mut request) = (Instant::now(), request);
+        let (began, mut request, has_begun) = (Instant::now(), request, ogv_transport::caller_has_begun());
         let (_permit, _place) = loop {
-            let permit = self.permit(key, from_ref(&request.call), request.exact)?;
-            match self.scheduler.enter(&request.call, request.exact, began.elapsed()).await {
+            let permit = self.permit(key, from_ref(&request.call), request.exact, has_begun)?;
+            let (waited, patience) = (began.elapsed(), Some(Duration::MAX));
+            match self.enter(&request, Arrival { key, has_begun, waited, patience, is_crowded: false }).await
+            {
                 Ok(place) => break (permit, place),
                 Err(ComeBack(pause)) => {
-                    self.vitals.overloads.add(1);
                     let _memory = permit.out_of_window();
                     Box::pin(sleep(pause)).await;
                 }
@@ -66,9 +67,23 @@ impl Service {
         if is_long { self.scheduler.run_errand(std::future::pending(), answer).await } else { answer.await }
     }
 
-    pub(super) fn permit(&self, key: PublicKey, calls: &[Call], exact: bool) -> Result<Permit> {
+    pub(super) fn permit(
+        &self,
+        key: PublicKey,
+        calls: &[Call],
+        exact: bool,
+        has_begun: bool,
+    ) -> Result<Permit> {
         self.vitals.requests.add(1);
-        self.scheduler.admit(key, calls, exact).inspect_err(|_| self.vitals.overloads.add(1))
+        self.scheduler.admit(key, calls, exact, has_begun).inspect_err(|_| self.vitals.overloads.add(1))
+    }
+
+    /// Keys without a grant all have one sponsor.
+    pub(super) async fn enter(&self, request: &Request, arrival: Arrival) -> Result<Option<Place>, ComeBack> {
+        let sponsor = || self.views.any().ok().and_then(|live| live.view.catalog().sponsor_of(arrival.key));
+        let entering =
+            self.scheduler.enter(&request.call, request.exact, arrival, || sponsor().unwrap_or_default());
+        entering.await.inspect_err(|_| self.vitals.overloads.add(1))
     }
 
     /// The memory for a large answer. Those that wait for a turn lease theirs once they have it, and those that only
@@ -92,7 +107,7 @@ impl Service {
         request: Request,
         hops: u8,
     ) -> Result<Response> {
-        let _permit = self.permit(key, from_ref(&request.call), request.exact)?;
+        let _permit = self.permit(key, from_ref(&request.call), request.exact, false)?;
         self.answer_or_forward(Caller { hops, ..Caller::new(key) }, request).await
     }
 

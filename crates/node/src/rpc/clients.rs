@@ -15,7 +15,7 @@ use crate::census::Ending;
 use crate::cluster::reply;
 use crate::rpc::answer::Caller;
 use crate::rpc::{Service, kinds};
-use crate::scheduler::{ComeBack, Permit, Queue};
+use crate::scheduler::{Arrival, ComeBack, Permit, Queue, STAYS_PER_CONNECTION};
 
 /// A write of up to so many bytes has queued if it takes this much longer than any round trip.
 const SMALL_WRITE: usize = 16 << 10;
@@ -25,6 +25,8 @@ const SAVE_TIME: Duration = Duration::from_millis(150);
 struct Session {
     binding: [u8; 32],
     gate: Gate,
+    /// Each of its calls that is at the door has a copy.
+    at_door: Arc<()>,
 }
 
 impl Session {
@@ -52,7 +54,7 @@ impl Service {
         connection.charge_to(self.scheduler.budget.clone());
         let _open = self.vitals.client_connections.open();
         let (binding, gate) = (connection.binding, connection.gate());
-        let session = Arc::new(Session { binding, gate });
+        let session = Arc::new(Session { binding, gate, at_door: Arc::default() });
         let was_replaced = self.store.is_replaced();
         ogv_net::serve_callers(connection, |frame, caller| {
             // The address that the client dialled leads to another process by now.
@@ -97,16 +99,16 @@ impl Service {
         self.vitals.client_bytes_received.add(frame.len());
         // Until a key is proved, all strangers share one allowance.
         let (frame, stranger) = (codec::decode(frame)?, PublicKey::default());
-        let Frame(Envelope { key, proof, .. }, Chain { calls, exact, .. }) = &frame;
+        let Frame(Envelope { key, proof, approach, .. }, Chain { calls, exact, .. }) = &frame;
         session.gate.expect_pings();
         if !(1..=Chain::CALLS).contains(&calls.len()) {
             fail!(Malformed, "a chain has 1 to {} calls", Chain::CALLS);
         }
         let permit = match proof {
-            Proof::Signature(_) => self.permit(stranger, calls, *exact),
+            Proof::Signature(_) => self.permit(stranger, calls, *exact, approach.has_begun),
             Proof::Ticket(Ticket(ticket)) if self.tickets.ticket(*key) == *ticket => {
                 session.gate.open();
-                self.permit(*key, calls, *exact)
+                self.permit(*key, calls, *exact, approach.has_begun)
             }
             Proof::Ticket(_) => fail!(BadSignature, "the ticket does not prove the key {key}"),
         };
@@ -130,13 +132,13 @@ impl Service {
         }
         let Chain { mut token, exact, calls } = chain;
         let (caller, mut replies) = (Caller { avoid, ..Caller::new(key) }, Vec::with_capacity(calls.len()));
-        let mut is_granted = false;
+        let (mut is_granted, mut landing_since) = (false, None);
         for mut call in calls {
             if let Call::Save(saving) = &mut call {
                 saving.note_attempt(is_repeat, approach.waited_ms);
             }
             let (kind, is_first) = (kinds::of_call(&call, exact), replies.is_empty());
-            let began = if is_first { arrived } else { Instant::now() };
+            let mut began = if is_first { arrived } else { Instant::now() };
             let reads_back =
                 matches!(replies.last(), Some(Ok(Reply::Save(_)))) && call.aim().1 == Pace::Quick;
             let is_small_write = matches!(&call, Call::Save(it) if it.driving.is_none() && matches!(&it.ops[..], [only] if only.op.len() <= SMALL_WRITE));
@@ -146,7 +148,9 @@ impl Service {
                 Box::pin(self.fix_cut(&mut request)).await;
             }
             let answer = match is_first {
-                true => entry.charge(pin!(self.receive(caller, approach, request, arrived))).await,
+                true => {
+                    entry.charge(pin!(self.receive(session, caller, approach, request, &mut began))).await
+                }
                 false => entry.charge(pin!(self.answer_or_forward(caller, request))).await,
             };
             entry.end(kinds::ending(&answer));
@@ -156,7 +160,9 @@ impl Service {
             }
             if reads_back && answer.is_ok() {
                 self.scheduler.note_wait(Queue::View, began.elapsed());
+                landing_since.iter().for_each(|since: &Instant| self.scheduler.note_landing(since.elapsed()));
             }
+            landing_since = (is_small_write && is_first && !is_repeat).then_some(began);
             let answer = if is_first { Ok(answer?) } else { answer };
             let reply = answer.map(|response| {
                 token = response.token;
@@ -198,13 +204,15 @@ impl Service {
         }
     }
 
-    /// Answers a call that begins something, unless the client had better wait or go elsewhere.
+    /// Answers a call that begins something, unless the client had better wait or go elsewhere. The time when it `arrived`
+    /// is moved on by its wait at the door.
     async fn receive(
         &self,
+        session: &Session,
         mut caller: Caller,
         approach: Approach,
-        request: Request,
-        arrived: Instant,
+        mut request: Request,
+        arrived: &mut Instant,
     ) -> Result<Response> {
         // To pass on their calls would take the time and the bandwidth that this node needs to catch up.
         if approach.has_choice {
@@ -213,17 +221,28 @@ impl Service {
                 fail!(Unavailable, "this node has fallen behind"; "ask another");
             }
         }
-        self.scheduler.note_wait(Queue::Connection, arrived.elapsed());
-        let waited = || Duration::from_millis(approach.waited_ms.into()) + arrived.elapsed();
-        let _place = match self.scheduler.enter(&request.call, request.exact, waited()).await {
+        let (at_door, came) = (session.at_door.clone(), Instant::now());
+        self.scheduler.note_wait(Queue::Connection, came - *arrived);
+        let arrival = Arrival {
+            key: caller.key,
+            has_begun: approach.has_begun,
+            waited: Duration::from_millis(approach.waited_ms.into()) + (came - *arrived),
+            patience: (approach.patience_ms > 0).then(|| Duration::from_millis(approach.patience_ms.into())),
+            is_crowded: Arc::strong_count(&at_door) > STAYS_PER_CONNECTION,
+        };
+        let (entered, stayed) = (self.enter(&request, arrival).await, came.elapsed());
+        drop(at_door);
+        *arrived += stayed;
+        let _place = match entered {
             Ok(place) => place,
             Err(ComeBack(pause)) => {
-                self.vitals.overloads.add(1);
-                let reply =
-                    Reply::Later { waited_ms: (waited() + pause).as_millis().try_into().unwrap_or(u32::MAX) };
-                return Ok(Response { token: Token::default(), reply });
+                let waited_ms = (arrival.waited + stayed + pause).as_millis().try_into().unwrap_or(u32::MAX);
+                return Ok(Response { token: Token::default(), reply: Reply::Later { waited_ms } });
             }
         };
+        if let Call::Save(saving) = &mut request.call {
+            saving.note_attempt(false, stayed.as_millis() as u32);
+        }
         // Such a client has aimed at this node, and knows as well as it does who else has the file.
         if approach.has_choice && caller.avoid.is_none() && quick_shard(&request.call).is_some() {
             caller.hops = 0;

@@ -1,17 +1,20 @@
-//! Lets new work in while the [window](super::window) has room, oldest first.
+//! Lets calls in while the [window](super::window) has room, in the order of the [line](super::line).
 //!
-//! The rest waits here for a moment, and is then given a time to come back. Those times are as far apart as calls have
-//! lately been let in, so the queue stands at the clients, and most of them have to ask only twice.
+//! New work waits here for as long as its client allows, and is otherwise told when to come back. What has begun goes
+//! past the line, unless there is a flood of it. That takes clients which do not read first.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 use std::time::Duration;
 
+use ogv_core::NodeId;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
+use crate::scheduler::line::{Line, Party, Stage, Time};
+use crate::scheduler::occupancy::Busy;
 use crate::scheduler::tuning::*;
 use crate::scheduler::window::{Queue, Window};
 
@@ -25,23 +28,18 @@ pub struct Door {
 struct State {
     window: Window,
     in_hand: usize,
+    /// So many of those have begun and wait in the line, and do not count meanwhile.
+    parked: usize,
     /// When new work was let in, for as long as the call that follows it is taken to be on its way.
     let_in: VecDeque<Instant>,
-    waiting: BTreeMap<Rank, oneshot::Sender<()>>,
+    line: Line,
+    /// When there last was room.
+    had_room: Instant,
     /// How many may get in although there is no room, and when that was last set.
     passes: u32,
     opened: Instant,
-    /// Ranks count from this.
     started: Instant,
-    arrivals: u64,
-    least_rate: f64,
-    /// The latest time that anyone has been told to come back at, and when anyone last was told one.
-    booked: Instant,
-    refused: Instant,
 }
-
-/// When a call was first made, in microseconds, and its number.
-type Rank = (i128, u64);
 
 /// Counts a call in the window.
 pub struct Place(Arc<Door>);
@@ -50,75 +48,97 @@ pub struct Place(Arc<Door>);
 #[derive(Debug)]
 pub struct ComeBack(pub Duration);
 
+/// How a call may wait.
+#[derive(Clone, Copy, Debug)]
+pub struct Terms {
+    /// Since it was first made.
+    pub waited: Duration,
+    /// How long it may stay in the line now, and how long once its client knows of the overload.
+    pub stay: Duration,
+    pub next_stay: Duration,
+}
+
+/// A call in the line.
+struct Waiting<'a> {
+    door: &'a Door,
+    stage: Stage,
+    called: oneshot::Receiver<()>,
+    is_settled: bool,
+}
+
 impl Door {
-    pub fn new(cores: usize) -> Arc<Self> {
+    pub fn new() -> Arc<Self> {
         let now = Instant::now();
         let state = Mutex::new(State {
             window: Window::new(now),
             in_hand: 0,
+            parked: 0,
             let_in: VecDeque::new(),
-            waiting: BTreeMap::new(),
+            line: Line::default(),
+            had_room: now,
             passes: 0,
             opened: now,
             started: now,
-            arrivals: 0,
-            least_rate: RETURNS_PER_CORE * cores as f64,
-            booked: now,
-            refused: now,
         });
         Arc::new(Self { state, has_window: false.into(), pressure: 0.into() })
     }
 
-    /// For a call that never waits, or that has been let in.
+    /// For a call that has begun, or that has been let in.
     pub fn place(self: &Arc<Self>) -> Place {
         self.state.lock().in_hand += 1;
         Place(self.clone())
     }
 
-    /// Returns when new work may begin, which has `waited` at its client before.
-    pub async fn enter(&self, waited: Duration) -> Result<(), ComeBack> {
-        let patience = waited.clamp(*HOLD.start(), *HOLD.end());
-        let (rank, called) = {
-            let (state, now) = (&mut *self.state.lock(), Instant::now());
-            state.call_next(now);
-            if state.waiting.is_empty() && state.is_open(now) {
+    /// Lets a call in if it need not wait. One that has begun has its place already.
+    pub fn try_enter(&self, stage: Stage) -> bool {
+        let (state, now) = (&mut *self.state.lock(), Instant::now());
+        state.call_next(now);
+        let is_open = state.is_open(now);
+        match stage {
+            Stage::Begun => !state.is_flooded(now),
+            Stage::New if is_open && state.line.is_empty() => {
                 state.admit(now);
-                return Ok(());
+                true
             }
-            state.arrivals += 1;
-            if state.waiting.len() as f64 > state.pace() * patience.as_secs_f64() {
-                return Err(state.book(now, waited));
-            }
-            let born = (now - state.started).as_micros() as i128 - waited.as_micros() as i128;
-            let (rank, (call, called)) = ((born, state.arrivals), oneshot::channel());
-            state.waiting.insert(rank, call);
-            (rank, called)
-        };
-        if Box::pin(timeout(patience, called)).await.is_ok() {
-            return Ok(());
+            Stage::New => false,
         }
-        let mut state = self.state.lock();
-        state.waiting.remove(&rank).map_or(Ok(()), |_| Err(state.book(Instant::now(), waited)))
     }
 
-    /// A write finishes something, so it is put off only if far more than the window is in hand. That takes clients
-    /// which do not read first.
-    pub fn enter_to_write(&self, waited: Duration) -> Result<(), ComeBack> {
-        let (state, now) = (&mut *self.state.lock(), Instant::now());
-        let most = state.window.size().map_or(usize::MAX, |size| (WRITE_WINDOWS * size).max(LEAST_WRITES));
-        if state.has_room(now) || state.in_hand <= most {
+    /// Returns when it is the call's turn.
+    pub async fn wait(&self, party: Party, stage: Stage, terms: Terms) -> Result<(), ComeBack> {
+        let (born, mut waiting) = {
+            let (state, now) = (&mut *self.state.lock(), Instant::now());
+            let born = state.time(now) - terms.waited.min(OLDEST).as_micros() as Time;
+            let lead = state.line.lead(party, stage, born);
+            if lead > terms.stay {
+                return Err(terms.come_back(lead));
+            }
+            let called = state.line.join(party, stage, born);
+            state.parked += usize::from(stage == Stage::Begun);
+            state.call_next(now);
+            (born, Waiting { door: self, stage, called, is_settled: false })
+        };
+        waiting.is_settled = timeout(terms.stay, &mut waiting.called).await.is_ok();
+        if waiting.is_settled || waiting.leave() {
             return Ok(());
         }
-        state.arrivals += 1;
-        Err(state.book(now, waited))
+        Err(terms.come_back(self.state.lock().line.lead(party, stage, born)))
     }
 
     pub fn note(&self, queue: Queue, time: Duration) {
         self.state.lock().window.note(queue, time);
     }
 
-    pub fn note_occupancy(&self, share: f64) {
-        self.state.lock().window.occupancy = share;
+    pub fn note_landing(&self, time: Duration) {
+        self.state.lock().window.landings.note(time);
+    }
+
+    pub fn note_nearest(&self, node: Option<NodeId>) {
+        self.state.lock().window.landings.nearest = node;
+    }
+
+    pub fn note_occupancy(&self, busy: Busy) {
+        self.state.lock().window.busy = busy;
     }
 
     /// Lets in whoever there is room for by now, and says whether it needs another tick even if no call comes.
@@ -148,9 +168,9 @@ impl Door {
         self.look(|state| state.window.delay())
     }
 
-    /// How long new work that is put off now has to wait.
+    /// How long those have waited who now get in, for the sponsor with the longest line.
     pub fn delay(&self) -> Duration {
-        self.look(|state| state.backlog(Instant::now()))
+        self.look(|state| state.line.longest_wait(state.time(Instant::now())).min(LONGEST_DELAY))
     }
 
     fn look<T>(&self, at: impl FnOnce(&State) -> T) -> T {
@@ -160,19 +180,40 @@ impl Door {
     }
 }
 
+impl Terms {
+    /// It is to be back in the line well before its turn, so that the door never lacks someone to let in.
+    fn come_back(self, lead: Duration) -> ComeBack {
+        let least = (self.waited / 4).clamp(PROBE, LEAST_DELAY);
+        ComeBack(lead.saturating_sub(self.next_stay / 2).clamp(least, LONGEST_DELAY))
+    }
+}
+
 impl State {
-    fn has_room(&mut self, now: Instant) -> bool {
-        while self.let_in.pop_front_if(|at| now - *at >= FOLLOW_UP).is_some() {}
-        self.window.has_room(self.in_hand + self.let_in.len(), now)
+    fn time(&self, now: Instant) -> Time {
+        (now - self.started).as_micros() as Time
     }
 
-    /// Whether new work may begin.
+    fn counted(&self) -> usize {
+        self.in_hand.saturating_sub(self.parked) + self.let_in.len()
+    }
+
+    /// Whether a call may begin.
     fn is_open(&mut self, now: Instant) -> bool {
-        let has_room = self.has_room(now);
-        if has_room || now - self.opened >= SHUT {
-            (self.passes, self.opened) = (if has_room { 0 } else { PASSES }, now);
+        while self.let_in.pop_front_if(|at| now - *at >= FOLLOW_UP).is_some() {}
+        if self.window.has_room(self.counted(), now) {
+            (self.passes, self.opened, self.had_room) = (0, now, now);
+            return true;
         }
-        has_room || self.passes > 0
+        if now - self.opened >= SHUT {
+            (self.passes, self.opened) = (PASSES, now);
+        }
+        self.passes > 0
+    }
+
+    /// Whether what has begun fills the window by itself, so that it too has to take turns.
+    fn is_flooded(&self, now: Instant) -> bool {
+        let is_far_over = |size: usize| self.counted() > (FLOOD_WINDOWS * size).max(LEAST_FLOOD);
+        self.parked > 0 || now - self.had_room > FLOOD_TIME || self.window.size().is_some_and(is_far_over)
     }
 
     fn admit(&mut self, now: Instant) {
@@ -183,31 +224,35 @@ impl State {
 
     fn call_next(&mut self, now: Instant) {
         self.window.steer(now);
-        while !self.waiting.is_empty() && self.is_open(now) {
-            if self.waiting.pop_first().is_some_and(|(_, call)| call.send(()).is_ok()) {
-                self.admit(now);
+        while !self.line.is_empty() && self.is_open(now) {
+            match self.line.call(self.time(now)) {
+                Some(Stage::New) => self.admit(now),
+                Some(Stage::Begun) => {
+                    (self.parked, self.passes) = (self.parked - 1, self.passes.saturating_sub(1))
+                }
+                None => {}
             }
         }
     }
+}
 
-    /// How many a second are expected to get in.
-    fn pace(&self) -> f64 {
-        self.window.rate.max(self.least_rate)
+impl Waiting<'_> {
+    /// Says whether it was called after all.
+    fn leave(&mut self) -> bool {
+        let mut state = self.door.state.lock();
+        self.called.close();
+        let is_called = self.called.try_recv().is_ok();
+        state.parked -= usize::from(self.stage == Stage::Begun && !is_called);
+        self.is_settled = true;
+        is_called
     }
+}
 
-    /// If nobody has been refused for a while, those who have yet to come back are in nobody's way.
-    fn backlog(&self, now: Instant) -> Duration {
-        if now - self.refused > CALM { Duration::ZERO } else { self.booked - now }
-    }
-
-    fn book(&mut self, now: Instant, waited: Duration) -> ComeBack {
-        let wait = self.backlog(now).max(*HOLD.start()) + Duration::from_secs_f64(1.0 / self.pace());
-        (self.booked, self.refused) = (now + wait.min(LONGEST_DELAY), now);
-        // Past the longest delay they are spread evenly over its second half.
-        let spread = (self.arrivals as f64 * std::f64::consts::SQRT_2).fract();
-        let wait = if wait <= LONGEST_DELAY { wait } else { LONGEST_DELAY.mul_f64(0.5 + spread / 2.0) };
-        // One that is refused again does not go to the back.
-        ComeBack(wait.saturating_sub(waited).max(wait / 4))
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        if !self.is_settled {
+            self.leave();
+        }
     }
 }
 
@@ -215,182 +260,11 @@ impl Drop for Place {
     fn drop(&mut self) {
         let state = &mut *self.0.state.lock();
         state.in_hand -= 1;
-        if !state.waiting.is_empty() {
+        if !state.line.is_empty() {
             state.call_next(Instant::now());
         }
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use tokio::time::{sleep, sleep_until};
-
-    use super::*;
-
-    /// What happened in the last half of 30 seconds.
-    #[derive(Debug, Default)]
-    struct Outcome {
-        landed: u32,
-        refusals: u32,
-        longest_queue: Duration,
-        longest_wait: Duration,
-    }
-
-    /// A node whose one core takes a millisecond for a read and another for its write, so that 7,500 can land in that
-    /// time. A write waits `round_trip` for other regions. Each client thinks for about a second between two edits.
-    /// The core stands still for `pause` in every `period`.
-    async fn serve(clients: u32, round_trip: u64, (pause, period): (u64, u64)) -> Outcome {
-        let (door, core, start) = (Door::new(1), Arc::new(tokio::sync::Mutex::new(())), Instant::now());
-        let (ms, outcome) = (Duration::from_millis, Arc::new(Mutex::new(Outcome::default())));
-        let mut tasks = tokio::task::JoinSet::new();
-        for client in 0..clients {
-            let (door, core, outcome) = (door.clone(), core.clone(), outcome.clone());
-            tasks.spawn(async move {
-                sleep(ms(1000) * client / clients).await;
-                loop {
-                    let began = Instant::now();
-                    while let Err(ComeBack(pause)) = door.enter(began.elapsed()).await {
-                        outcome.lock().refusals += 1;
-                        sleep(pause).await;
-                    }
-                    let (place, wait, mut queued) = (door.place(), began.elapsed(), Duration::ZERO);
-                    for then in [0, round_trip] {
-                        let (arrived, turn) = (Instant::now(), core.lock().await);
-                        door.note(Queue::Connection, arrived.elapsed());
-                        queued = queued.max(arrived.elapsed());
-                        sleep(ms(1)).await;
-                        drop(turn);
-                        sleep(ms(then)).await;
-                    }
-                    drop(place);
-                    {
-                        let outcome = &mut *outcome.lock();
-                        outcome.landed += 1;
-                        outcome.longest_queue = outcome.longest_queue.max(queued);
-                        outcome.longest_wait = outcome.longest_wait.max(wait);
-                    }
-                    sleep(ms(850 + u64::from(client) * 37 % 300)).await;
-                }
-            });
-        }
-        tasks.spawn(async move {
-            loop {
-                sleep(ms(period - pause)).await;
-                let _paused = core.lock().await;
-                sleep(ms(pause)).await;
-            }
-        });
-        sleep_until(start + ms(15_000)).await;
-        *outcome.lock() = Outcome::default();
-        sleep_until(start + ms(30_000)).await;
-        std::mem::take(&mut outcome.lock())
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn an_overloaded_node_keeps_its_rate_and_a_short_queue_however_far_the_others_are() {
-        for (clients, round_trip, percent, queue) in
-            [(1000, 0, 98, 50), (1500, 0, 98, 50), (3000, 60, 98, 50), (1500, 600, 85, 150)]
-        {
-            let it = serve(clients, round_trip, (0, 2500)).await;
-            assert!(it.landed > 75 * percent && it.longest_queue < Duration::from_millis(queue), "{it:?}");
-            // Few are refused twice, and none waits for much more than everyone else's turn.
-            assert!(it.refusals < it.landed * 3 / 2, "{it:?}");
-            assert!(it.longest_wait < Duration::from_millis(2) * clients * 2, "{it:?}");
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_stall_that_shuts_the_door_does_not_shrink_the_window() {
-        let mut window = Window::new(Instant::now());
-        let mut after = async |ticks, admitted, queue| {
-            for _ in 0..ticks {
-                sleep(TICK).await;
-                (0..3).for_each(|_| window.note(Queue::Thread, Duration::from_secs_f64(queue)));
-                window.admitted = admitted;
-                window.has_room(1000, Instant::now());
-                window.steer(Instant::now());
-            }
-            window.size().unwrap()
-        };
-        let before = after(30, 500, 1.1 * TARGET).await;
-        assert_eq!(after(20, 5, 1.0).await, before);
-        assert!(after(5, 500, 1.0).await < before / 2);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn hiccups_below_capacity_make_nobody_wait() {
-        for (pause, period) in [(200, 2700), (10, 30), (300, 2000)] {
-            let it = serve(300, 60, (pause, period)).await;
-            let was_felt = it.longest_queue > Duration::from_millis(pause * 3 / 4);
-            assert!(was_felt && it.longest_wait.is_zero(), "{pause} ms in {period}: {it:?}");
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_wait_for_a_core_is_no_overload_while_most_threads_are_idle() {
-        use Queue::*;
-        for (queue, occupancy, is_overloaded) in [
-            (Thread, 0.2, false),
-            (Connection, 0.2, false),
-            (Job, 0.2, false),
-            (Thread, 0.95, true),
-            (Turn, 0.2, true),
-            (View, 0.2, true),
-        ] {
-            let door = Door::new(1);
-            let _places = Vec::from_iter((0..100).map(|_| door.place()));
-            door.note_occupancy(occupancy);
-            for _ in 0..300 {
-                sleep(PROBE).await;
-                door.note(queue, Duration::from_millis(200));
-                _ = (door.enter_to_write(Duration::ZERO), door.tick());
-            }
-            assert_eq!(door.has_window(), is_overloaded, "{queue:?} at {occupancy}");
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_view_that_stalls_is_no_overload_while_threads_are_idle_but_one_that_stays_behind_is() {
-        for (catches_up, occupancy, is_overloaded) in
-            [(true, 0.2, false), (true, 0.95, true), (false, 0.2, true)]
-        {
-            let door = Door::new(1);
-            let _places = Vec::from_iter((0..100).map(|_| door.place()));
-            door.note_occupancy(occupancy);
-            for probe in 0..600 {
-                sleep(PROBE).await;
-                match probe % 60 {
-                    ..30 => door.note(Queue::View, Duration::from_millis(400)),
-                    _ if catches_up => door.note(Queue::View, Duration::from_millis(5)),
-                    _ => {}
-                }
-                _ = (door.enter_to_write(Duration::ZERO), door.tick());
-            }
-            assert_eq!(door.has_window(), is_overloaded, "{catches_up} at {occupancy}");
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_wait_for_a_thread_is_overload_unless_calls_are_too_few_to_be_its_cause() {
-        for (in_hand, is_overloaded, takes_writes) in
-            [(5, false, true), (100, true, true), (5000, true, false)]
-        {
-            let door = Door::new(1);
-            let places = Vec::from_iter((0..in_hand).map(|_| door.place()));
-            for _ in 0..300 {
-                sleep(PROBE).await;
-                door.note(Queue::Thread, Duration::from_millis(40));
-                _ = (door.enter_to_write(Duration::ZERO), door.tick());
-            }
-            // Whatever is in hand, readers are not shut out altogether.
-            for _ in 0..PASSES {
-                door.enter(Duration::ZERO).await.unwrap();
-            }
-            assert_eq!(door.enter(Duration::ZERO).await.is_err(), is_overloaded);
-            assert_eq!(door.enter_to_write(Duration::ZERO).is_ok(), takes_writes);
-            drop(places);
-            sleep(2 * CALM).await;
-            assert_eq!((door.window(), door.delay()), (None, Duration::ZERO));
-        }
-    }
-}
+mod tests;

@@ -2,6 +2,8 @@
 
 mod door;
 pub mod errand;
+mod landings;
+mod line;
 mod occupancy;
 mod pressure;
 mod rest;
@@ -15,17 +17,20 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ogv_core::api::{Call, Pace};
-use ogv_core::{Error, PublicKey, Result, error};
+use ogv_core::{Error, NodeId, PublicKey, Result, error};
 use ogv_net::{Budget, Lease, Need};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::scheduler::door::Door;
 pub use crate::scheduler::door::{ComeBack, Place};
+use crate::scheduler::door::{Door, Terms};
+pub use crate::scheduler::line::Party;
+use crate::scheduler::line::Stage;
 use crate::scheduler::occupancy::Occupancy;
 pub use crate::scheduler::rest::{Patience, Yielding};
 use crate::scheduler::rest::{Rests, SharedRest};
 use crate::scheduler::shares::{Share, Shares};
+pub use crate::scheduler::tuning::STAYS_PER_CONNECTION;
 use crate::scheduler::tuning::*;
 use crate::scheduler::turns::Turns;
 pub use crate::scheduler::turns::{Turn, Work};
@@ -49,6 +54,19 @@ pub struct Permit {
     _place: Option<Place>,
 }
 
+/// How a call came to the door.
+#[derive(Clone, Copy, Default)]
+pub struct Arrival {
+    pub key: PublicKey,
+    /// See [`Approach`](ogv_core::api::Approach).
+    pub has_begun: bool,
+    pub waited: Duration,
+    /// How long its client lets it wait here, if that knows of the overload.
+    pub patience: Option<Duration>,
+    /// Many calls of its connection wait here already.
+    pub is_crowded: bool,
+}
+
 impl Permit {
     /// For a request that waits here because it has no client to wait at.
     pub fn out_of_window(self) -> Self {
@@ -57,24 +75,28 @@ impl Permit {
 }
 
 impl Scheduler {
-    /// For work that may take `bytes` of memory.
-    pub fn start(bytes: usize, cores: usize) -> Arc<Self> {
+    /// For work that may take `bytes` of memory. `nearest` gives the node in another region that writes now wait for.
+    pub fn start(
+        bytes: usize,
+        cores: usize,
+        nearest: impl Fn() -> Option<NodeId> + Send + 'static,
+    ) -> Arc<Self> {
         let (shares, shares_of_sweeps, arrived) = Default::default();
         let scheduler = Arc::new(Self {
             budget: Budget::new(bytes),
             turns: Turns::new(cores),
             shares,
             shares_of_sweeps,
-            door: Door::new(cores),
+            door: Door::new(),
             arrived,
             rests: std::array::from_fn(|_| SharedRest::new(cores)),
         });
-        tokio::spawn(scheduler.clone().keep_probing());
+        tokio::spawn(scheduler.clone().keep_probing(nearest));
         scheduler
     }
 
     /// Takes a request in hand, or refuses it at once.
-    pub fn admit(&self, key: PublicKey, calls: &[Call], exact: bool) -> Result<Permit> {
+    pub fn admit(&self, key: PublicKey, calls: &[Call], exact: bool, has_begun: bool) -> Result<Permit> {
         let bytes: usize = calls.iter().map(bytes_in_hand).sum();
         // A sweep takes its memory when it runs. If those that wait held it, they would leave no room for any to run.
         let is_sweep = |call: &Call| match call.aim().1 {
@@ -87,37 +109,68 @@ impl Scheduler {
         };
         let share = shares.take(key, weight, self.budget.room() / 2).ok_or_else(overloaded)?;
         let lease = self.budget.try_lease(Need::Small, bytes).ok_or_else(overloaded)?;
-        let has_begun = calls.first().is_some_and(|it| !it.is_new_work(exact) && it.aim().1 <= Pace::Sweep);
-        Ok(Permit { _share: share, _lease: lease, _place: has_begun.then(|| self.door.place()) })
+        let counts = |call: &Call| (has_begun || !call.is_new_work(exact)) && call.aim().1 <= Pace::Sweep;
+        Ok(Permit {
+            _share: share,
+            _lease: lease,
+            _place: calls.first().is_some_and(counts).then(|| self.door.place()),
+        })
     }
 
-    /// Returns when a call may begin, which has `waited` at its client before. The result is kept while it runs.
+    /// Returns when a call that is in hand may begin. The result is kept while it runs. Its key's `sponsor` is looked up
+    /// only if it has to wait.
     pub async fn enter(
         &self,
         call: &Call,
         exact: bool,
-        waited: Duration,
+        arrival: Arrival,
+        sponsor: impl FnOnce() -> PublicKey,
     ) -> std::result::Result<Option<Place>, ComeBack> {
         self.arrived.notify_one();
-        if call.submissions().is_some() {
-            self.door.enter_to_write(waited)?;
+        let stage = match call.is_new_work(exact) {
+            true if arrival.has_begun && call.aim().1 <= Pace::Sweep => Stage::Begun,
+            true => Stage::New,
+            false if call.submissions().is_some() => Stage::Begun,
+            false => return Ok(None),
+        };
+        if !self.door.try_enter(stage) {
+            let party = Party { sponsor: sponsor(), key: arrival.key };
+            Box::pin(self.door.wait(party, stage, self.terms(stage, arrival))).await?;
         }
-        if !call.is_new_work(exact) {
-            return Ok(None);
-        }
-        self.door.enter(waited).await?;
         // Sweeps take turns by class, and a queue for those must not keep out all else.
-        Ok((call.aim().1 == Pace::Quick).then(|| self.door.place()))
+        Ok((stage == Stage::New && call.aim().1 == Pace::Quick).then(|| self.door.place()))
     }
 
-    /// Returns when new work may begin that has no client to wait at.
+    /// Calls that wait must leave the memory to those that have begun.
+    fn terms(&self, stage: Stage, Arrival { key, waited, patience, is_crowded, .. }: Arrival) -> Terms {
+        let has_room = |shares: &Shares| shares.has_plenty(key, self.budget.room() / 2);
+        let (least, most) = match stage {
+            _ if is_crowded || !has_room(&self.shares) || !has_room(&self.shares_of_sweeps) => {
+                (*STAY.start(), *STAY.start())
+            }
+            Stage::New => STAY.into_inner(),
+            Stage::Begun => (*STAY.start(), BEGUN_STAY),
+        };
+        let stay = patience.map(|it| it.clamp(least, most));
+        Terms { waited, stay: stay.unwrap_or(least), next_stay: stay.unwrap_or(most) }
+    }
+
+    /// Returns when the node may begin work of its own. That takes turns as a sponsor does.
     pub async fn wait_to_enter(&self) {
-        let began = Instant::now();
-        loop {
-            self.arrived.notify_one();
-            let Err(ComeBack(pause)) = self.door.enter(began.elapsed()).await else { return };
-            sleep(pause).await;
+        let (began, own, stay) = (Instant::now(), PublicKey([u8::MAX; 32]), *STAY.end());
+        self.arrived.notify_one();
+        while !self.door.try_enter(Stage::New) {
+            let terms = Terms { waited: began.elapsed(), stay, next_stay: stay };
+            match self.door.wait(Party { sponsor: own, key: own }, Stage::New, terms).await {
+                Ok(()) => return,
+                Err(ComeBack(pause)) => sleep(pause).await,
+            }
         }
+    }
+
+    /// Notes how long a small write has taken with its read-back.
+    pub fn note_landing(&self, time: Duration) {
+        self.door.note_landing(time);
     }
 
     /// Notes how long something has waited for the processor.
@@ -189,15 +242,19 @@ impl Scheduler {
     }
 
     /// A timer wakes its task through the same queue as a socket does.
-    async fn keep_probing(self: Arc<Self>) {
-        let mut occupancy = Occupancy::new();
+    async fn keep_probing(self: Arc<Self>, nearest: impl Fn() -> Option<NodeId>) {
+        let (mut occupancy, mut asked) = (Occupancy::new(), Instant::now());
         loop {
             self.arrived.notified().await;
             let due = Instant::now() + PROBE;
             sleep_until(due).await;
             self.door.note(Queue::Thread, due.elapsed());
-            if let Some(share) = occupancy.look() {
-                self.door.note_occupancy(share);
+            if let Some(busy) = occupancy.look() {
+                self.door.note_occupancy(busy);
+            }
+            if asked.elapsed() >= TICK {
+                asked = Instant::now();
+                self.door.note_nearest(nearest());
             }
             if self.door.tick() {
                 self.arrived.notify_one();
@@ -220,11 +277,11 @@ fn overloaded() -> Error {
 
 #[tokio::test(start_paused = true)]
 async fn thousands_of_waiting_sweeps_leave_room_for_one_to_run() {
-    let scheduler = Scheduler::start(512 << 20, 1);
+    let scheduler = Scheduler::start(512 << 20, 1, || None);
     let admit = |client: u16| {
         let mut key = PublicKey([0; 32]);
         key.0[..2].copy_from_slice(&client.to_le_bytes());
-        scheduler.admit(key, &[Call::Contents { files: Vec::new(), packed: false }], false)
+        scheduler.admit(key, &[Call::Contents { files: Vec::new(), packed: false }], false, false)
     };
     let _waiting = Vec::from_iter((0..5000).map(admit));
     assert!(scheduler.room_for_answer(Need::Bulk).await.is_ok());
@@ -232,16 +289,16 @@ async fn thousands_of_waiting_sweeps_leave_room_for_one_to_run() {
 
 #[tokio::test(start_paused = true)]
 async fn a_key_whose_sweeps_are_refused_may_still_write() {
-    let (scheduler, key) = (Scheduler::start(512 << 20, 1), PublicKey([1; 32]));
+    let (scheduler, key) = (Scheduler::start(512 << 20, 1, || None), PublicKey([1; 32]));
     let _waiting = Vec::from_iter(std::iter::from_fn(|| {
-        scheduler.admit(key, &[Call::Contents { files: Vec::new(), packed: false }], false).ok()
+        scheduler.admit(key, &[Call::Contents { files: Vec::new(), packed: false }], false, false).ok()
     }));
-    assert!(scheduler.admit(key, &[Call::Save(Default::default())], false).is_ok());
+    assert!(scheduler.admit(key, &[Call::Save(Default::default())], false, false).is_ok());
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_read_whose_caller_has_gone_gives_up_its_place_in_the_queue() {
-    let (scheduler, second) = (Scheduler::start(512 << 20, 1), Duration::from_secs(1));
+    let (scheduler, second) = (Scheduler::start(512 << 20, 1, || None), Duration::from_secs(1));
     let _taken = scheduler.turn(Work::Checkout).await.unwrap();
     let waiting = scheduler.run_errand(tokio::time::sleep(second), scheduler.turn(Work::Checkout));
     assert!(timeout(2 * second, waiting).await.unwrap().is_err());
@@ -249,7 +306,7 @@ async fn a_read_whose_caller_has_gone_gives_up_its_place_in_the_queue() {
 
 #[tokio::test(start_paused = true)]
 async fn a_read_whose_caller_has_gone_waits_for_memory_no_longer() {
-    let (scheduler, second) = (Scheduler::start(512 << 20, 1), Duration::from_secs(1));
+    let (scheduler, second) = (Scheduler::start(512 << 20, 1, || None), Duration::from_secs(1));
     let _taken = scheduler.room(Need::Bulk, 512 << 20).await.unwrap();
     let waiting = scheduler.run_errand(tokio::time::sleep(second), scheduler.room_for_answer(Need::Bulk));
     assert!(timeout(2 * second, waiting).await.unwrap().is_err());

@@ -38,6 +38,12 @@ impl Shares {
         Some(Share { shares: self.clone(), key, bytes })
     }
 
+    /// Whether `key` is far from being refused.
+    pub fn has_plenty(&self, key: PublicKey, room: usize) -> bool {
+        let in_hand = self.0.lock();
+        in_hand.bytes < room * 3 / 8 && in_hand.by_key.get(&key).is_none_or(|&held| held < room / 8)
+    }
+
     pub fn requests(&self) -> usize {
         self.0.lock().requests
     }

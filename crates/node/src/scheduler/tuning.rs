@@ -46,7 +46,21 @@ pub const TICK: Duration = Duration::from_millis(100);
 pub const TARGET: f64 = 0.025;
 /// A wait for a thread counts not at all if the threads have work for less of their time than this, and fully if for more.
 pub const BUSY: RangeInclusive<f64> = 0.6..=0.9;
-/// That share is averaged over about this many seconds.
+/// Landings may be late by between so many seconds: the least if the cores are as busy as this, and the most if less so.
+pub const LATENESS: RangeInclusive<f64> = 0.06..=0.24;
+pub const BUSY_CORES: RangeInclusive<f64> = 0.45..=0.75;
+/// A node that lands less than it did lately allows more in proportion, up to so many times.
+pub const MOST_SLOWED: f64 = 2.0;
+/// Its rate is averaged over about this many seconds.
+pub const LANDINGS_SMOOTHING: f64 = 0.5;
+/// If landings are still too late after this long at such a rate, the window cannot mend that.
+pub const IN_VAIN: Duration = Duration::from_secs(2);
+/// The quickest are remembered for one to two such periods, and the best rate fades over one.
+pub const QUICKEST_KEPT: Duration = Duration::from_secs(30);
+/// Fewer landings say nothing, and none counts for longer than this.
+pub const FEWEST_LANDINGS: f64 = 8.0;
+pub const LONGEST_LANDING: Duration = Duration::from_secs(1);
+/// Those shares are averaged over about this many seconds.
 pub const OCCUPANCY_SMOOTHING: f64 = 0.2;
 /// There is no window until that has mostly been exceeded for this long, so a hiccup makes nobody wait.
 pub const ONSET: Duration = Duration::from_millis(800);
@@ -70,15 +84,21 @@ pub const STALL: Duration = Duration::from_millis(400);
 pub const FEW_ENDED: f64 = 0.05;
 /// New work counts in the window for this long after it is let in. A read ends at once, and its write is yet to come.
 pub const FOLLOW_UP: Duration = Duration::from_millis(25);
-/// Writes are put off once so many windows are in hand, and at least so many calls.
-pub const WRITE_WINDOWS: usize = 4;
-pub const LEAST_WRITES: usize = 512;
-/// So writes alone can keep the window full. Each time that it has had no room for this long, so many get in anyway.
+/// What has begun takes turns too once so many windows are in hand, and at least so many calls, or once there has been no
+/// room for this long.
+pub const FLOOD_WINDOWS: usize = 4;
+pub const LEAST_FLOOD: usize = 512;
+pub const FLOOD_TIME: Duration = Duration::from_secs(1);
+/// It then gets so many of its sponsor's turns for each that new work gets. That is more than an edit needs.
+pub const BEGUN_IN_A_ROW: u32 = 7;
+/// Calls that are stuck can keep the window full. Each time that it has had no room for this long, so many get in anyway.
 pub const SHUT: Duration = Duration::from_millis(250);
 pub const PASSES: u32 = 16;
 
 /// The window shrinks no further while the door lets in less than this share of its usual rate.
 pub const THROTTLED: f64 = 0.6;
+/// That rate is averaged over about this many seconds.
+pub const RATE_SMOOTHING: f64 = 3.0;
 
 /// The time in the queues that the pressure aims for, in seconds, and how much it rises in a second at twice that, and falls at none.
 pub const PRESSURE_TARGET: f64 = 0.016;
@@ -89,12 +109,15 @@ pub const PRESSURE_HASTE: f64 = 2.5;
 /// So much of its rise is not passed on to clients.
 pub const HICCUP: f64 = 0.3;
 
-/// New work waits at the door for as long as it has waited before, within these bounds. A client that has not been
-/// told of the overload would take more than the first for a fault.
-pub const HOLD: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_secs(1);
-/// The rate at which it gets in is averaged over about this many seconds.
-pub const RATE_SMOOTHING: f64 = 3.0;
-/// However few get in, so many a second are told to come back. It costs little to refuse those again.
-pub const RETURNS_PER_CORE: f64 = 50.0;
-/// Nobody is told to wait for longer.
+/// A call stays in the line for as long as its client allows, within these bounds. A client that has not been told of the
+/// overload would take more than the first for a fault.
+pub const STAY: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_secs(6);
+/// One that has begun stays no longer than this.
+pub const BEGUN_STAY: Duration = Duration::from_secs(1);
+/// Of one connection's calls, so many may stay for long. That leaves it room for those that have begun.
+pub const STAYS_PER_CONNECTION: usize = 4096;
+/// A call goes ahead of others by up to so much of the time that it says it has waited.
+pub const OLDEST: Duration = Duration::from_secs(60);
+/// One that has waited for long is told to come back after no less than this, and none after more than this.
+pub const LEAST_DELAY: Duration = Duration::from_millis(500);
 pub const LONGEST_DELAY: Duration = Duration::from_secs(10);

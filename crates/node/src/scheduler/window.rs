@@ -1,7 +1,8 @@
 //! How many calls a node may have in hand before new work has to wait.
 //!
-//! There is no bound until calls have long had to queue for the processor. The window then shrinks while they queue for
-//! longer than the target, and grows while they do not. Calls that only wait, as for another region, make it grow.
+//! There is no bound until calls have long had to queue for the processor, or [landings](super::landings) have long been
+//! late. The window then shrinks while either is past its target, and grows while neither is. Calls that only wait, as for
+//! another region, make it grow.
 //!
 //! When other programs have the cores, even an idle thread is slow to start. Fewer calls would not shorten that wait, so
 //! it counts only as far as the node's threads have work. Nor would they shorten a stall of the view or of slow work, so
@@ -13,6 +14,8 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use crate::scheduler::landings::Landings;
+use crate::scheduler::occupancy::Busy;
 use crate::scheduler::pressure::Pressure;
 use crate::scheduler::tuning::*;
 
@@ -25,18 +28,18 @@ pub struct Window {
     backed_up: Duration,
     /// The seconds that work spends in all the queues, smoothed.
     delay: f64,
-    /// For how long that has mostly been above the target.
+    /// For how long that, or the lateness of landings, has mostly been above its target.
     standing: Duration,
     /// The most in hand since it was last steered.
     peak: usize,
     /// When it was last full.
     filled: Instant,
-    /// See [`Occupancy`](super::occupancy::Occupancy).
-    pub occupancy: f64,
+    pub busy: Busy,
+    pub landings: Landings,
     pub pressure: Pressure,
     /// How many calls have been let in since it was last steered, and lately in a second.
     pub admitted: u32,
-    pub rate: f64,
+    rate: f64,
 }
 
 const QUEUES: usize = Queue::Job as usize + 1;
@@ -70,7 +73,8 @@ impl Window {
             standing,
             peak,
             filled: now,
-            occupancy: 1.0,
+            busy: Busy { threads: 1.0, cores: 1.0 },
+            landings: Landings::new(now),
             pressure: Pressure::NONE,
             admitted: 0,
             rate: 0.0,
@@ -118,13 +122,15 @@ impl Window {
             false if is_mid_batch => self.backed_up.saturating_sub(span.mul_f64(FEW_ENDED)),
             false => Duration::ZERO,
         };
-        let busy = ((self.occupancy - BUSY.start()) / (BUSY.end() - BUSY.start())).clamp(0.0, 1.0);
+        let busy = ((self.busy.threads - BUSY.start()) / (BUSY.end() - BUSY.start())).clamp(0.0, 1.0);
         let lasting = if self.backed_up >= STALL { 1.0 } else { busy };
         let delay = busy * (connection + thread + save + job) + lasting * (view + turn);
         let kept = SMOOTHING / (SMOOTHING + span.as_secs_f64());
         (self.steered, self.delay) = (now, kept * self.delay + (1.0 - kept) * delay);
+        let lateness = self.landings.judge(self.busy.threads.max(self.busy.cores), self.size.is_some(), now);
+        let strain = lateness.max(self.delay / TARGET);
         // A pause of the whole process is not a long time of overload.
-        self.standing = match self.delay > TARGET && peak >= LEAST_WINDOW {
+        self.standing = match strain > 1.0 && peak >= LEAST_WINDOW {
             true => (self.standing + span.min(2 * TICK)).min(ONSET),
             false => self.standing.saturating_sub(span),
         };
@@ -132,13 +138,15 @@ impl Window {
         let least = if self.size.is_some() && now - self.filled <= span { PRESSURE_TARGET } else { 0.0 };
         // Writes that are slow while threads are idle wait for a disk, and another node has another.
         self.pressure.steer(if peak >= LEAST_WINDOW { delay.max(save).max(least) } else { 0.0 }, span);
-        let factor = (1.0 + GAIN * (1.0 - self.delay / TARGET)).max(1.0 - GAIN);
+        let factor = (1.0 + GAIN * (1.0 - strain)).max(1.0 - GAIN);
         self.size = match self.size {
             None if self.standing < ONSET => None,
             None => {
                 tracing::info!(
                     in_hand = peak,
-                    self.occupancy,
+                    self.busy.threads,
+                    self.busy.cores,
+                    lateness,
                     connection,
                     thread,
                     save,

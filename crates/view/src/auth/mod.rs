@@ -200,6 +200,12 @@ impl Catalog {
         Some(Author { id, grant: granted.grant.clone(), sponsor, revoked: self.grants.is_revoked(&granted) })
     }
 
+    /// The key of the person for whom `key` acts, which may be itself.
+    pub fn sponsor_of(&self, key: PublicKey) -> Option<PublicKey> {
+        let granted = self.grants.get(self.caller(key).ok()?)?;
+        Some(self.grants.sponsors(&granted).last().map_or(key, |sponsor| sponsor.grant.key))
+    }
+
     /// By ascending id.
     pub fn keys(&self, whose: &Whose, after: Option<OpId>, limit: usize) -> Result<Page<KeyFacts>> {
         let facts = |id| {

@@ -1,0 +1,124 @@
+//! How late landings are, as a share of what the [window](super::window) allows.
+//!
+//! A landing is a small write with its read-back. Its time has the queues of all its stages, those of other nodes too, and
+//! it is the time in which other edits grow stale. It is late by as much as it takes longer than the quickest did lately.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ogv_core::NodeId;
+use tokio::time::Instant;
+
+use crate::scheduler::tuning::*;
+
+pub struct Landings {
+    /// Their seconds and their number since they were last judged, and when that was.
+    noted: (f64, f64),
+    judged: Instant,
+    /// The node in another region that writes wait for. Landings are compared only with those that waited for the same.
+    pub nearest: Option<NodeId>,
+    /// The least mean time in this period, and in the one before.
+    quickest: BTreeMap<Option<NodeId>, [f64; 2]>,
+    period: Instant,
+    /// How many end in a second, and the most that did lately.
+    rate: f64,
+    best: f64,
+    /// For how long they have been late although the window lets few through.
+    in_vain: Duration,
+    lateness: f64,
+}
+
+impl Landings {
+    pub fn new(now: Instant) -> Self {
+        let (noted, nearest, quickest, rate, best, in_vain, lateness) = Default::default();
+        Self { noted, judged: now, nearest, quickest, period: now, rate, best, in_vain, lateness }
+    }
+
+    pub fn note(&mut self, time: Duration) {
+        self.noted = (self.noted.0 + time.min(LONGEST_LANDING).as_secs_f64(), self.noted.1 + 1.0);
+    }
+
+    /// Above 1, they are too late. `busy` is the share of the time in which cores or threads have work.
+    pub fn judge(&mut self, busy: f64, has_window: bool, now: Instant) -> f64 {
+        let span = now - self.judged;
+        if self.noted.1 < FEWEST_LANDINGS && span < LONGEST_LANDING {
+            // A stall says nothing until it has ended.
+            return if has_window { self.lateness } else { 0.0 };
+        }
+        let ((seconds, count), kept) = (std::mem::take(&mut self.noted), span.as_secs_f64());
+        self.judged = now;
+        self.rate = (self.rate * LANDINGS_SMOOTHING + count) / (LANDINGS_SMOOTHING + kept);
+        self.best = self.rate.max(self.best * (-span.div_duration_f64(QUICKEST_KEPT)).exp());
+        self.lateness = 0.0;
+        if count < FEWEST_LANDINGS {
+            return 0.0;
+        }
+        // Under a window no landing is quick, and the measure must not creep.
+        if now - self.period > QUICKEST_KEPT && !has_window {
+            self.period = now;
+            self.quickest.values_mut().for_each(|it| *it = [f64::MAX, it[0]]);
+        }
+        let (mean, [new, old]) =
+            (seconds / count, self.quickest.entry(self.nearest).or_insert([f64::MAX; 2]));
+        *new = new.min(mean);
+        let part = ((busy - BUSY_CORES.start()) / (BUSY_CORES.end() - BUSY_CORES.start())).clamp(0.0, 1.0);
+        // Nodes feel each other's queues. If all allowed the same, the one that felt them most would be left with nothing.
+        let slowed = (self.best / self.rate).min(MOST_SLOWED);
+        let allowed = slowed * (LATENESS.end() - part * (LATENESS.end() - LATENESS.start()));
+        self.lateness = (mean - new.min(*old)) / allowed;
+
+        let is_in_vain = has_window && self.lateness > 1.0 && slowed == MOST_SLOWED;
+        self.in_vain = if is_in_vain { self.in_vain + span } else { Duration::ZERO };
+        // Then calls are not the cause. It may be a slow disk, a longer way, or another program.
+        if self.in_vain >= IN_VAIN {
+            (*new, *old, self.lateness) = (mean, mean, 0.0);
+        }
+        self.lateness
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct Scene(Landings, Instant);
+
+    impl Scene {
+        fn calm() -> Self {
+            let mut scene = Self(Landings::new(Instant::now()), Instant::now());
+            assert_eq!(scene.after(5, 100, 70, false), 0.0);
+            scene
+        }
+
+        /// The lateness after `seconds` with so many landings of so many milliseconds in each tick, on full cores.
+        fn after(&mut self, seconds: u32, count: u32, ms: u64, has_window: bool) -> f64 {
+            let tick = |_| {
+                self.1 += TICK;
+                (0..count).for_each(|_| self.0.note(Duration::from_millis(ms)));
+                self.0.judge(1.0, has_window, self.1)
+            };
+            (0..10 * seconds).map(tick).fold(0.0, |_, last| last)
+        }
+    }
+
+    #[test]
+    fn a_long_overload_does_not_become_the_measure() {
+        assert!(Scene::calm().after(600, 100, 200, true) > 1.0);
+    }
+
+    #[test]
+    fn a_longer_way_to_another_region_is_no_queue() {
+        let mut scene = Scene::calm();
+        scene.0.nearest = Some(NodeId(2));
+        assert_eq!(scene.after(1, 100, 200, true), 0.0);
+        scene.0.nearest = None;
+        assert!(scene.after(1, 100, 200, true) > 1.0);
+    }
+
+    #[test]
+    fn lateness_that_fewer_calls_do_not_mend_is_soon_taken_as_it_is() {
+        let mut scene = Scene::calm();
+        assert!(scene.after(1, 20, 500, true) > 1.0);
+        assert!(scene.after(3, 20, 500, true) < 0.01);
+    }
+}

@@ -105,6 +105,15 @@ def each_second(report: Path, *names: str, offset: int = 0) -> list[int]:
     return (sums + [0] * (BEFORE + BURST + AFTER))[: BEFORE + BURST + AFTER]
 
 
+def at_capacity(loads: Loads, rate: int) -> Capacity:
+    """The share that is held is taken as in the burst, since that of a fleet rises through its first seconds."""
+    report, late = loads.cluster.root / "capacity.jsonl", slice(BURST // 2, BURST)
+    result = loads.run(rate, f"--seconds={BURST}", "--seed=2", f"--report={report}")
+    held, landed = (sum(each_second(report, name)[late]) for name in ("held", "landed"))
+    print(f"at the capacity of {rate}: {result['landed_per_s']:.0f} landed, p99 {result['p99_ms']:.0f} ms")
+    return Capacity(rate, held / max(1, landed))
+
+
 def judge(what: str, is_good: bool) -> bool:
     print("PASS:" if is_good else "FAIL:", what)
     return is_good
@@ -179,7 +188,7 @@ def main() -> None:
         with fresh() as loads:
             rate = find_capacity(loads).rate
     with fresh() as loads:
-        capacity, _ = step(loads, rate)
+        capacity = at_capacity(loads, rate)
         sys.exit(0 if all([SCENES[name](loads, capacity) for name in args.scenes]) else 1)
 
 

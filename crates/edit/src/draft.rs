@@ -115,6 +115,11 @@ impl Draft {
         Ok(blob)
     }
 
+    /// The bytes of a blob whose chunks are signed with the draft.
+    pub fn bytes_of(&self, blob: &Blob) -> Option<&Bytes> {
+        self.unchunked.get(&blob.hash)
+    }
+
     /// Adds a file whose chunks the caller sends, from [`Signer::chunks`](crate::Signer::chunks).
     pub fn create_blob(&mut self, entry: Entry, blob: Blob) -> Result<()> {
         entry.path.check().and(check_mode(entry.mode))?;

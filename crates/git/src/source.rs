@@ -1,6 +1,6 @@
 //! Reads a Git repository in our own terms. Nothing here runs a hook, a filter or another program.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{HashMap, HashSet};
 use std::path::Path;
 
@@ -10,7 +10,7 @@ use gix::diff::tree::recorder::Change as Recorded;
 use gix::objs::tree::{EntryKind, EntryMode};
 use gix::objs::{TreeRefIter, commit::ref_iter::Token as Field};
 use gix_encoding::Encoding;
-use ogv_client::secrets;
+use ogv_client::secrets::{self, OwnKey};
 use ogv_core::{Code, Entry, Error, Mode, RepoPath, Result, fail};
 use ogv_edit::{Sketch, pair_moves};
 use rustc_hash::FxHashSet;
@@ -38,6 +38,8 @@ pub struct Git {
     grafts: HashMap<ObjectId, Vec<ObjectId>>,
     /// Blobs that are known to hold no key.
     harmless: RefCell<FxHashSet<ObjectId>>,
+    /// The key that imports from it.
+    pub(crate) importer: Cell<OwnKey>,
     /// See [`Git::imagine`].
     imagined: RefCell<HashMap<ObjectId, Bytes>>,
 }
@@ -134,6 +136,7 @@ impl Git {
             repo,
             shallow,
             harmless: RefCell::default(),
+            importer: Cell::default(),
             imagined: RefCell::default(),
         })
     }
@@ -318,14 +321,19 @@ impl Git {
         else {
             return Ok(None);
         };
-        if self.repo.find_header(blob).explain(unreadable(blob))?.size()
-            <= ogv_core::limits::CHAINED_TEXT_FILE_BYTES as u64
-            && secrets::refuse_our_own(&entry.path, &self.blob(blob)?).is_err()
-        {
+        let bytes = self.blob(blob)?;
+        if secrets::refuse_our_own(&entry.path, &bytes, OwnKey::Unknown).is_err() {
             *file = None;
             let cause =
                 Error::new(Code::Invalid, "it holds a private key of ogv's, which every reader would get");
             return Ok(Some(Refused { path: entry.path, cause, entry: (kind_of(entry.mode), blob) }));
+        }
+        // To leave it out would be a choice that no other key's import or export could repeat.
+        if self.importer.get().is_in(&bytes) {
+            fail!(
+                Invalid, "the import has stopped, as {:?} holds the secret of your key, which every reader would get", entry.path;
+                "revoke that key, as Git's history has it, and import with another"
+            );
         }
         self.harmless.borrow_mut().insert(blob);
         Ok(None)

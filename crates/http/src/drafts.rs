@@ -220,8 +220,10 @@ impl Wish {
     async fn draft(mut self, client: Client) -> Result<Drafted> {
         let given = Some(client.token()).filter(|token| !token.packs.is_empty());
         // An id does not cover its signature, so any key will do until the caller signs.
+        let caller = client.welcome().await?.caller;
         let client = client
-            .drafting_for(client.welcome().await?.caller.id)
+            .drafting_for(caller.id)
+            .for_holder_of(caller.grant.key)
             .with_labels(std::mem::take(&mut self.labels));
         let (message, dry_run) = (std::mem::take(&mut self.message), self.dry_run);
         let has_files = self.create.len() + self.change.len() + self.move_directories.len() > 0;

@@ -23,6 +23,8 @@ pub(crate) struct Session {
     pub(crate) submitted: Arc<Submitted>,
     /// It drafts for a caller who signs once and posts.
     pub(crate) is_proxy: bool,
+    /// The key that a proxy drafts for, if it has been told.
+    pub(crate) holder: std::sync::OnceLock<ogv_core::PublicKey>,
 }
 
 /// A session's signer, and those that have taken its place.

@@ -45,14 +45,14 @@ pub async fn read(client: Option<&Client>, tree: &Tree, path: &RepoPath) -> Resu
 
 async fn read_once(client: Option<&Client>, tree: &Tree, path: &RepoPath) -> Result<(Local, Content)> {
     let (local, mut reader) = open(tree, path)?;
-    let size = local.stamp.size;
+    let (size, own) = (local.stamp.size, client.map(Client::own_key).unwrap_or_default());
     if size <= limits::TEXT_FILE_BYTES as u64 || has_lines(tree, path, local)? {
         let mut bytes = Vec::with_capacity(size as usize);
         reader.read_to_end(&mut bytes).map_err(failed("read", path))?;
-        secrets::refuse_our_own(path, &bytes)?;
+        secrets::refuse_our_own(path, &bytes, own)?;
         return Ok((local, Content::Text(bytes.into())));
     }
-    secrets::refuse_our_own_in(path, open(tree, path)?.1)?;
+    secrets::refuse_our_own_in(path, open(tree, path)?.1, own)?;
     let Some(client) = client else {
         let hash = tree::hash(reader).map_err(failed("read", path))?;
         return Ok((local, Content::Blob(Blob { size, hash, chunks: Vec::new() })));

@@ -1,8 +1,6 @@
 """A note has the secret of the very key that lands it, without its public key.
 Wrong: it lands, and every reader has the key for good. Right: it is refused. CONTROL=1: the note has the whole key file."""
 
-# Known issue: If a file has only the `secret` of your key, without its `public`, it lands, and every reader has your key. Revoke that key. [security]
-
 from desk import *
 
 ada, copy = up(), ROOT / "copy"

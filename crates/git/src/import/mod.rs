@@ -77,6 +77,7 @@ pub async fn import(
     what: &Import,
     mut progress: impl FnMut(u64, u64),
 ) -> Result<Imported> {
+    git.importer.set(client.own_key());
     import_commits(client, git, what, &mut progress).await
 }
 

@@ -2,6 +2,7 @@
 //!
 //! A program is refused a key of ogv's own, a plain secret that no `!` rule exempts, and a possible one that a rule hides.
 
+mod bare;
 mod ignore;
 mod own_keys;
 mod signs;
@@ -9,9 +10,10 @@ mod signs;
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::api::Target;
-use ogv_core::{Code, Edit, FileView, Mode, Piece, RepoPath, Result, Wanted, fail};
+use ogv_core::{Code, Edit, FileView, Mode, Piece, PublicKey, RepoPath, Result, Wanted, fail};
 use ogv_edit::{Decision, Draft};
 
+pub use self::bare::OwnKey;
 pub use self::ignore::Rules;
 pub use self::own_keys::{refuse_our_own, refuse_our_own_in};
 use self::signs::name_of;
@@ -19,16 +21,20 @@ pub use self::signs::{backed_up, is_plain};
 use crate::{Change, Client, Wish, rewritten};
 
 impl Client {
+    /// What it knows of the key that will sign its changes.
+    #[doc(hidden)]
+    pub fn own_key(&self) -> OwnKey {
+        self.session.holder.get().map_or(OwnKey::Secret(self.key().seed()), |key| OwnKey::Public(*key))
+    }
+
+    /// Tells a client from [`Client::drafting_for`] whose key will sign, so that it refuses that key's secret.
+    pub fn for_holder_of(self, key: PublicKey) -> Client {
+        self.session.holder.set(key).ok();
+        self
+    }
+
     /// Judges new files by the `.gitignore`s of the tree and of these changes. It makes a call only if one may hold a secret.
     pub(crate) async fn refuse_secrets(&self, changes: &[Change]) -> Result<()> {
-        for change in changes {
-            // A long one may become a blob, whose bytes no edit has.
-            if let Change::Create(entry, bytes) = change
-                && bytes.len() as u64 > signs::MOST_BYTES
-            {
-                refuse_our_own(&entry.path, bytes)?;
-            }
-        }
         let suspects = Vec::from_iter(changes.iter().filter_map(|change| match change {
             Change::Create(entry, bytes) if entry.mode != Mode::Symlink => {
                 signs::is_possible(&entry.path, bytes).then_some((&entry.path, &bytes[..]))
@@ -130,35 +136,40 @@ fn verdict(
 }
 
 /// Refuses wishes that would turn a file into a key file.
-pub(crate) fn refuse_becoming_a_key(view: &FileView, wishes: &[Wish]) -> Result<()> {
+pub(crate) fn refuse_becoming_a_key(view: &FileView, wishes: &[Wish], own: OwnKey) -> Result<()> {
     let is_whole = wishes.iter().any(|wish| matches!(wish, Wish::Write(_)));
     if (is_whole || view.lines.text.len() as u64 <= signs::MOST_BYTES)
         && let Some(text) = rewritten(view, &view.lines.text, wishes)?
     {
-        refuse_our_own(&view.last_entry.path, &text)?;
+        refuse_our_own(&view.last_entry.path, &text, own)?;
     }
     Ok(())
 }
 
 /// Refuses a merge that is a key file. `path` is that of the conflict.
-pub(crate) fn refuse_merging_to_a_key(path: &RepoPath, decision: &Decision) -> Result<()> {
+pub(crate) fn refuse_merging_to_a_key(path: &RepoPath, decision: &Decision, own: OwnKey) -> Result<()> {
     match decision {
-        Decision::File(text) | Decision::Amend(_, text) => refuse_our_own(path, text),
-        Decision::Files(files) => files.iter().try_for_each(|(path, text)| refuse_our_own(path, text)),
+        Decision::File(text) | Decision::Amend(_, text) => refuse_our_own(path, text, own),
+        Decision::Files(files) => files.iter().try_for_each(|(path, text)| refuse_our_own(path, text, own)),
         _ => Ok(()),
     }
 }
 
-/// Refuses a draft that writes a key file, as a new file or as a block of lines.
-pub(crate) fn refuse_keys_in(draft: &Draft, is_new: impl Fn(&Edit) -> bool) -> Result<()> {
+/// Refuses a draft that writes a key file, as a new file, as a block of lines or within a blob.
+pub(crate) fn refuse_keys_in(draft: &Draft, is_new: impl Fn(&Edit) -> bool, own: OwnKey) -> Result<()> {
     for edit in draft.edits().filter(|edit| is_new(edit)) {
         let path = match edit {
             Edit::Content { file, .. } => draft.path_of(ogv_core::FileId(*file)),
             _ => edit.entry().map(|entry| &entry.path),
         };
         for piece in edit.pieces() {
-            if let Piece::Text(text) = piece {
-                refuse_our_own(path.unwrap_or(&RepoPath::default()), text)?;
+            let bytes = match piece {
+                Piece::Text(text) => Some(text),
+                Piece::Blob(blob) => draft.bytes_of(blob),
+                Piece::Copy(_) => None,
+            };
+            if let Some(bytes) = bytes {
+                refuse_our_own(path.unwrap_or(&RepoPath::default()), bytes, own)?;
             }
         }
     }

@@ -11,6 +11,8 @@ use base64::engine::general_purpose::STANDARD_NO_PAD;
 use memchr::memmem;
 use ogv_core::{RepoPath, Result, SecretKey, fail};
 
+use super::OwnKey;
+
 const DIGITS: usize = 64;
 /// The name of the secret's field, as typed and in UTF-16.
 static WORDS: LazyLock<AhoCorasick> = LazyLock::new(|| search(&["ecret", "ECRET", "e\0c\0r\0e\0t"]));
@@ -36,11 +38,11 @@ fn search(words: &[&str]) -> AhoCorasick {
 
 /// Our own commands write these where they are run. They are refused even by name, and under any name, since an
 /// editor's backup has another.
-pub fn refuse_our_own(path: &RepoPath, bytes: &[u8]) -> Result<()> {
+pub fn refuse_our_own(path: &RepoPath, bytes: &[u8], own: OwnKey) -> Result<()> {
     // Published test vectors are pairs too, but have no format.
     let is_ours = |secret: &Secret| secret.has_format() && (secret.has_public() || secret.is_of_cluster());
     let is_in = |bytes: &[u8]| secrets(bytes).any(|it| is_ours(&it));
-    if bytes.len() > 2 * DIGITS && (is_in(bytes) || decoded(bytes).any(|it| is_in(&it))) {
+    if own.is_in(bytes) || bytes.len() > 2 * DIGITS && (is_in(bytes) || decoded(bytes).any(|it| is_in(&it))) {
         fail!(
             Invalid, "{path:?} holds a private key of ogv's, which every reader would get, so nothing has landed";
             "keep it elsewhere, or in a working copy name it in .gitignore"
@@ -50,10 +52,10 @@ pub fn refuse_our_own(path: &RepoPath, bytes: &[u8]) -> Result<()> {
 }
 
 /// The same for a file that is never all in memory.
-pub fn refuse_our_own_in(path: &RepoPath, mut file: impl Read) -> Result<()> {
+pub fn refuse_our_own_in(path: &RepoPath, mut file: impl Read, own: OwnKey) -> Result<()> {
     let mut window = Vec::new();
     while file.by_ref().take(PIECE).read_to_end(&mut window)? > 0 {
-        refuse_our_own(path, &window)?;
+        refuse_our_own(path, &window, own)?;
         window.drain(..window.len().saturating_sub(2 * AROUND));
     }
     Ok(())
@@ -135,7 +137,7 @@ fn a_key_file_is_found_in_any_form_but_what_resembles_one_is_not() {
     let (public, secret) = (key.public().to_string(), hex::encode(key.seed()));
     let file = format!("{{\n  \"format\": 1,\n  \"public\": \"{public}\",\n  \"secret\": \"{secret}\"\n}}\n");
     let encoded = STANDARD_NO_PAD.encode(&file);
-    let is_refused = |bytes: &[u8]| refuse_our_own(&"f".into(), bytes).is_err();
+    let is_refused = |bytes: &[u8]| refuse_our_own(&"f".into(), bytes, OwnKey::Unknown).is_err();
     for form in [
         format!("\u{feff}// Of CI\r\n{}", file.replace('\n', "\r\n")),
         format!("{}```json\n{file}```\n", "Long notes on a secret.\n".repeat(5000)),
@@ -155,7 +157,7 @@ fn a_key_file_is_found_in_any_form_but_what_resembles_one_is_not() {
         assert!(is_refused(&[b"data\n", &lines[..]].concat()), "{above} {width}");
     }
     for at in (PIECE as usize - 200..PIECE as usize).step_by(50) {
-        assert!(refuse_our_own_in(&"f".into(), &[&vec![0; at], file.as_bytes()].concat()[..]).is_err());
+        assert!(refuse_our_own_in(&"f".into(), &[&vec![0; at], file.as_bytes()].concat()[..], OwnKey::Unknown).is_err());
     }
     let vector = format!("secret: {secret}\npublic: {public}\nformat!(\"{{}}\", key1)\n");
     assert!(has_pair(vector.as_bytes()) && !is_refused(vector.as_bytes()));

@@ -23,7 +23,7 @@ pub(crate) struct Session {
     pub(crate) submitted: Arc<Submitted>,
     /// It drafts for a caller who signs once and posts.
     pub(crate) is_proxy: bool,
-    /// The key that a proxy drafts for, if it has been told.
+    /// See [`Client::for_holder_of`](crate::Client::for_holder_of).
     pub(crate) holder: std::sync::OnceLock<ogv_core::PublicKey>,
 }
 

@@ -11,28 +11,23 @@ const TRIES: usize = 4096;
 /// A line break in Base64 leaves one of a secret's two ends whole.
 const LETTERS: usize = 40;
 
-/// What a client knows of the key that will sign its change.
+/// The keys that a client knows to stand behind its change.
 #[derive(Clone, Copy, Default)]
-pub enum OwnKey {
-    /// Nothing will be signed.
-    #[default]
-    Unknown,
-    /// Its seed.
-    Secret([u8; 32]),
-    /// The client only drafts for that key's holder.
-    Public(PublicKey),
+pub struct OwnKey {
+    /// The seed of the one that it signs with.
+    pub(super) secret: Option<[u8; 32]>,
+    /// The one that it drafts for, or its sponsor.
+    pub(super) public: Option<PublicKey>,
 }
 
 impl OwnKey {
-    /// Whether the bytes have its secret: in either case, in UTF-16 or, if the secret is known, in Base64.
+    /// Whether the bytes have such a key's secret: in either case, in UTF-16 or, if the secret is known, in Base64.
     pub fn is_in(&self, bytes: &[u8]) -> bool {
-        match self {
-            Self::Unknown => false,
-            Self::Secret(seed) => {
-                seeds(bytes).any(|it| it == *seed) || words(bytes, LETTERS, is_letter).any(|it| encodes(it, seed))
-            }
-            Self::Public(key) => seeds(bytes).take(TRIES).any(|it| SecretKey::from_seed(it).public() == *key),
-        }
+        let has = |seed| {
+            seeds(bytes).any(|it| it == seed) || words(bytes, LETTERS, is_letter).any(|it| encodes(it, &seed))
+        };
+        let opens = |key| seeds(bytes).take(TRIES).any(|it| SecretKey::from_seed(it).public() == key);
+        self.secret.is_some_and(has) || self.public.is_some_and(opens)
     }
 }
 
@@ -80,10 +75,10 @@ fn encodes(word: &[u8], seed: &[u8; 32]) -> bool {
 #[test]
 fn the_signers_secret_is_found_alone_but_no_other_digits_are() {
     let key = SecretKey::from_seed(std::array::from_fn(|at| 7 * at as u8));
-    let (secret, own) = (hex::encode(key.seed()), OwnKey::Secret(key.seed()));
+    let (secret, own) = (hex::encode(key.seed()), OwnKey { secret: Some(key.seed()), public: None });
     let wide = Vec::from_iter(secret.encode_utf16().flat_map(u16::to_le_bytes));
     let forms = [secret.clone(), format!("KEY={}\n", secret.to_uppercase()), format!("%22{secret}%22")];
-    for known in [own, OwnKey::Public(key.public())] {
+    for known in [own, OwnKey { secret: None, public: Some(key.public()) }] {
         assert!(forms.iter().all(|form| known.is_in(form.as_bytes())) && known.is_in(&wide));
         assert!(!known.is_in(format!("{} {}\n", key.public(), &secret[1..]).as_bytes()));
     }

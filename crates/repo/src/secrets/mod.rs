@@ -24,10 +24,10 @@ impl Client {
     /// What it knows of the key that will sign its changes.
     #[doc(hidden)]
     pub fn own_key(&self) -> OwnKey {
-        self.session.holder.get().map_or(OwnKey::Secret(self.key().seed()), |key| OwnKey::Public(*key))
+        OwnKey { secret: Some(self.key().seed()), public: self.session.holder.get().copied() }
     }
 
-    /// Tells a client from [`Client::drafting_for`] whose key will sign, so that it refuses that key's secret.
+    /// Has this session refuse the secret of one more key: that for which it [drafts](Client::drafting_for), or its sponsor's.
     pub fn for_holder_of(self, key: PublicKey) -> Client {
         self.session.holder.set(key).ok();
         self

@@ -137,7 +137,7 @@ fn a_key_file_is_found_in_any_form_but_what_resembles_one_is_not() {
     let (public, secret) = (key.public().to_string(), hex::encode(key.seed()));
     let file = format!("{{\n  \"format\": 1,\n  \"public\": \"{public}\",\n  \"secret\": \"{secret}\"\n}}\n");
     let encoded = STANDARD_NO_PAD.encode(&file);
-    let is_refused = |bytes: &[u8]| refuse_our_own(&"f".into(), bytes, OwnKey::Unknown).is_err();
+    let is_refused = |bytes: &[u8]| refuse_our_own(&"f".into(), bytes, OwnKey::default()).is_err();
     for form in [
         format!("\u{feff}// Of CI\r\n{}", file.replace('\n', "\r\n")),
         format!("{}```json\n{file}```\n", "Long notes on a secret.\n".repeat(5000)),
@@ -157,7 +157,10 @@ fn a_key_file_is_found_in_any_form_but_what_resembles_one_is_not() {
         assert!(is_refused(&[b"data\n", &lines[..]].concat()), "{above} {width}");
     }
     for at in (PIECE as usize - 200..PIECE as usize).step_by(50) {
-        assert!(refuse_our_own_in(&"f".into(), &[&vec![0; at], file.as_bytes()].concat()[..], OwnKey::Unknown).is_err());
+        assert!(
+            refuse_our_own_in(&"f".into(), &[&vec![0; at], file.as_bytes()].concat()[..], OwnKey::default())
+                .is_err()
+        );
     }
     let vector = format!("secret: {secret}\npublic: {public}\nformat!(\"{{}}\", key1)\n");
     assert!(has_pair(vector.as_bytes()) && !is_refused(vector.as_bytes()));

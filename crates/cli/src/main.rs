@@ -54,9 +54,13 @@ fn without_empty_variables(command: clap::Command) -> clap::Command {
     command.mut_args(unset).mut_subcommands(without_empty_variables)
 }
 
-/// As in Git, `log -3` is `log -n3`.
+/// As in Git, `log -3` is `log -n3`. Under the name of Git's helper, it is that.
 fn arguments() -> Vec<OsString> {
     let mut all = Vec::from_iter(std::env::args_os());
+    if all.first().is_some_and(|name| std::path::Path::new(name).ends_with("git-remote-ogv")) {
+        all.splice(..1, ["ogv", "git", "helper", "--"].map(OsString::from));
+        return all;
+    }
     let is_command = |each: &OsString| each.to_str().is_some_and(commands::Command::has_subcommand);
     let command = all.iter().position(is_command).filter(|&place| all[place] == "log");
     let options = all.iter_mut().skip(command.unwrap_or(usize::MAX)).take_while(|each| *each != "--");

@@ -1,10 +1,11 @@
-//! Git in and out: [`import`] brings a history, and [`export`] writes a tree as a commit.
+//! Git in and out: [`import`] brings a history, [`export`] writes a tree as a commit, and a [`Pusher`] takes a push.
 
 mod checkout;
 mod export;
 mod held;
 mod import;
 mod lfs;
+mod push;
 mod record;
 mod remote;
 mod source;
@@ -13,5 +14,6 @@ pub use checkout::{Checkout, is_working_tree, rule_files};
 pub use export::{Export, Exported, Mirror, Tagging, Tags, export};
 pub use gix::ObjectId;
 pub use import::{Import, Imported, import};
+pub use push::{Local, Push, Pushed, Pusher, Refusal, Rejection};
 pub use record::{Record, records, token_of};
 pub use source::{Change, Changes, Commit, Git, Person, Refused, Version};

@@ -6,9 +6,10 @@ use std::path::Path;
 
 use bytes::Bytes;
 use gix::ObjectId;
+use gix::bstr::ByteSlice;
 use gix::diff::tree::recorder::Change as Recorded;
 use gix::objs::tree::{EntryKind, EntryMode};
-use gix::objs::{TreeRefIter, commit::ref_iter::Token as Field};
+use gix::objs::{CommitRefIter, TreeRefIter, commit::ref_iter::Token as Field};
 use gix_encoding::Encoding;
 use ogv_client::secrets::{self, OwnKey};
 use ogv_core::{Code, Entry, Error, Mode, RepoPath, Result, fail};
@@ -246,33 +247,7 @@ impl Git {
 
     pub fn commit(&self, id: ObjectId) -> Result<Commit> {
         let object = self.repo.find_commit(id).explain(unreadable(id))?;
-        let tree = object.tree_id().explain(unreadable(id))?.detach();
-        let encoding = object.iter().flatten().find_map(|field| match field {
-            Field::Encoding(label) => Encoding::for_label(label),
-            _ => None,
-        });
-        // Git too takes text that is not UTF-8, and does not say what it is, for Latin-1.
-        let text = |bytes: &[u8]| {
-            let mut likely =
-                encoding.into_iter().chain([Encoding::Utf8, Encoding::Windows1252, Encoding::Iso8859_1]);
-            let converted = likely.find_map(|from| gix_encoding::convert(bytes, from, Encoding::Utf8).ok());
-            String::from_utf8_lossy(&converted.unwrap_or_default()).into_owned()
-        };
-        // Old histories hold signatures that no parser accepts. Their files are still worth having.
-        let person = |signature: gix::Result<gix::actor::SignatureRef<'_>>| {
-            signature.map_or_else(
-                |_| Person::default(),
-                |who| Person { name: text(who.trim().name), email: text(who.email), seconds: who.seconds() },
-            )
-        };
-        Ok(Commit {
-            id,
-            tree,
-            parents: self.parents(id)?,
-            author: person(object.author()),
-            committer: person(object.committer()),
-            message: text(object.message_raw_sloppy()),
-        })
+        Ok(Commit { parents: self.parents(id)?, ..commit_from(id, &object.data)? })
     }
 
     /// The tree of a commit, or the empty tree.
@@ -322,7 +297,7 @@ impl Git {
             return Ok(None);
         };
         let bytes = self.blob(blob)?;
-        if secrets::refuse_our_own(&entry.path, &bytes, OwnKey::Unknown).is_err() {
+        if secrets::refuse_our_own(&entry.path, &bytes, OwnKey::default()).is_err() {
             *file = None;
             let cause =
                 Error::new(Code::Invalid, "it holds a private key of ogv's, which every reader would get");
@@ -414,6 +389,39 @@ impl Git {
     }
 }
 
+/// A commit as Git stores it.
+pub(crate) fn commit_from(id: ObjectId, bytes: &[u8]) -> Result<Commit> {
+    let fields = || CommitRefIter::from_bytes(bytes, id.kind());
+    let tree = fields().tree_id().explain(unreadable(id))?;
+    let encoding = fields().flatten().find_map(|field| match field {
+        Field::Encoding(label) => Encoding::for_label(label),
+        _ => None,
+    });
+    // Git too takes text that is not UTF-8, and does not say what it is, for Latin-1.
+    let text = |bytes: &[u8]| {
+        let mut likely =
+            encoding.into_iter().chain([Encoding::Utf8, Encoding::Windows1252, Encoding::Iso8859_1]);
+        let converted = likely.find_map(|from| gix_encoding::convert(bytes, from, Encoding::Utf8).ok());
+        String::from_utf8_lossy(&converted.unwrap_or_default()).into_owned()
+    };
+    // Old histories hold signatures that no parser accepts. Their files are still worth having.
+    let person = |signature: Option<gix::actor::SignatureRef<'_>>| {
+        signature.map_or_else(Person::default, |who| Person {
+            name: text(who.trim().name),
+            email: text(who.email),
+            seconds: who.seconds(),
+        })
+    };
+    Ok(Commit {
+        id,
+        tree,
+        parents: fields().parent_ids().collect(),
+        author: person(fields().author().ok()),
+        committer: person(fields().committer().ok()),
+        message: text(bytes.split_once_str("\n\n").unwrap_or_default().1),
+    })
+}
+
 /// Each line is a commit and its parents.
 fn grafts(file: &Path) -> Result<HashMap<ObjectId, Vec<ObjectId>>> {
     let failed = || format!("cannot read {}; correct or remove it", file.display());
@@ -447,7 +455,7 @@ fn entry_at(
     Ok(found)
 }
 
-fn version(path: &RepoPath, mode: EntryMode, blob: ObjectId) -> Option<Version> {
+pub(crate) fn version(path: &RepoPath, mode: EntryMode, blob: ObjectId) -> Option<Version> {
     let mode = match mode.kind() {
         EntryKind::Blob => Mode::File,
         EntryKind::BlobExecutable => Mode::Executable,

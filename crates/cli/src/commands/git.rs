@@ -1,5 +1,7 @@
 //! `ogv git`: a history in, and commits out.
 
+mod helper;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::Write;
@@ -71,6 +73,15 @@ enum Command {
         /// The commit's id, or the start of it
         commit: String,
     },
+    /// What Git runs, as `git-remote-ogv`, to push
+    #[command(hide = true)]
+    Helper(helper::Args),
+}
+
+impl Args {
+    pub fn is_brief(&self) -> bool {
+        matches!(self.command, Command::At { .. } | Command::Helper(_))
+    }
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
@@ -80,6 +91,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             let to = Export { repository: &repo, branch: &branch, message: &message };
             if follow { keep_up(cx, to, &cut, tags).await } else { export(cx, &to, &cut, tags).await }
         }
+        Command::Helper(args) => helper::run(args, cx).await,
         Command::At { commit } => {
             let (commit, token) = ogv_git::token_of(&cx.connect_latest().await?, &commit).await?;
             let value = json!({"commit": commit.to_string(), "token": token.to_string()});

@@ -141,6 +141,7 @@ impl Command {
             }
             Conflicts(_) | Decide(_) | Tag(_) | Watch(_) | Completions(_) | Man(_) => Some(1),
             Land(_) | Sync(_) | Switch(_) | Pick(_) => Some(2),
+            Git(args) if args.is_brief() => Some(2),
             Clone(_) => Some(4),
             _ => None,
         }

@@ -24,6 +24,19 @@ pub const OP: &str = "Ogv-Op: ";
 /// Names the newest operation of a cut that is exported as one commit.
 pub const LAST_OP: &str = "Ogv-Last-Op: ";
 
+/// Name a branch, the cut at which it had the commit's tree, and its state. No import takes such a commit for an export.
+const BRANCH: &str = "Ogv-Branch: ";
+const BRANCH_CUT: &str = "Ogv-Cut: ";
+
+/// Where a commit of a mirror says that its tree is from.
+pub struct Origin {
+    pub token: Token,
+    /// Or else it has only a part of what that cut brings.
+    pub is_whole: bool,
+    /// Unless it is main's.
+    pub branch: Option<String>,
+}
+
 /// The trailers by which we know our own commit. One that was amended has another tree.
 fn seal(repository: OpId, tree: ObjectId) -> String {
     format!("Ogv-Repository: {repository}\nOgv-Tree: {tree}\n")
@@ -52,6 +65,26 @@ pub fn stale_in(git: &Git, repository: OpId, export: Option<ObjectId>) -> Result
 fn named_cut(commit: &Commit, repository: OpId) -> Option<(Token, bool)> {
     let line = commit.message.rsplit_once(&seal(repository, commit.tree))?.1.lines().next()?;
     Some((line.strip_prefix(TOKEN).or(line.strip_prefix(WITHIN))?.parse().ok()?, line.starts_with(TOKEN)))
+}
+
+pub fn origin(commit: &Commit, repository: OpId) -> Option<Origin> {
+    if let Some((token, is_whole)) = named_cut(commit, repository) {
+        return Some(Origin { token, is_whole, branch: None });
+    }
+    let mut lines = commit.message.rsplit_once(&seal(repository, commit.tree))?.1.lines();
+    let [branch, token] = [BRANCH, BRANCH_CUT].map(|name| lines.next()?.strip_prefix(name));
+    Some(Origin { token: token?.parse().ok()?, is_whole: true, branch: Some(branch?.into()) })
+}
+
+/// The cut of the export that Git has made this commit from, as by an amend or a cherry-pick.
+pub fn copied_from(commit: &Commit, repository: OpId) -> Option<Token> {
+    let line = commit.message.rsplit_once(&format!("Ogv-Repository: {repository}\n"))?.1.lines().nth(1)?;
+    line.strip_prefix(TOKEN).or(line.strip_prefix(WITHIN))?.parse().ok()
+}
+
+/// A message without the trailers that such a commit has kept.
+pub fn without_ours(message: &str) -> String {
+    String::from_iter(message.split_inclusive('\n').filter(|line| !line.starts_with("Ogv-"))).trim().into()
 }
 
 /// The operations that an export's trailers name. Unlike its token, they are the same in every cluster.

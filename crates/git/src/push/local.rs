@@ -1,0 +1,191 @@
+//! Reads the clone that is being pushed from, by running `git`. Only that can read a partial clone or a reftable.
+
+use std::cell::RefCell;
+use std::collections::{HashMap, HashSet};
+use std::io::{BufReader, Read, Write};
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
+use std::process::{Child, ChildStdout, Command, Stdio};
+
+use bytes::Bytes;
+use gix::ObjectId;
+use gix::bstr::ByteSlice;
+use gix::objs::TreeRefIter;
+use gix::objs::tree::EntryMode;
+use ogv_core::{RepoPath, Result, error, fail};
+
+use crate::source::{Change, Commit, Explain, commit_from, version};
+
+/// The repository that Git has started its helper in.
+pub struct Local {
+    /// What its worktrees share.
+    pub(super) directory: PathBuf,
+    /// `sha1` or `sha256`.
+    pub object_format: String,
+    shallow: HashSet<ObjectId>,
+    /// `git cat-file --batch`, from its first use.
+    reader: RefCell<Option<(Child, BufReader<ChildStdout>)>>,
+    trees: RefCell<HashMap<ObjectId, Bytes>>,
+}
+
+fn run(arguments: &[&str]) -> Result<Vec<u8>> {
+    let ran = Command::new("git").args(arguments).stdin(Stdio::null()).stderr(Stdio::inherit()).output();
+    let ran = ran.explain(|| "cannot run `git`".into())?;
+    if !ran.status.success() {
+        fail!(Io, "`git {}` has failed", arguments[0]; "see its message above");
+    }
+    Ok(ran.stdout)
+}
+
+fn id_from(hex: &[u8]) -> Result<ObjectId> {
+    ObjectId::from_hex(hex).explain(|| "`git` gave no id where one belongs".into())
+}
+
+impl Local {
+    pub fn open() -> Result<Self> {
+        let said = run(&["rev-parse", "--show-object-format", "--git-common-dir"])?;
+        let (format, directory) = said.split_once_str("\n").unwrap_or_default();
+        let directory =
+            PathBuf::from(std::ffi::OsStr::from_bytes(directory.strip_suffix(b"\n").unwrap_or(directory)));
+        let shallow = std::fs::read(directory.join("shallow")).unwrap_or_default();
+        Ok(Self {
+            shallow: shallow.lines().map(id_from).collect::<Result<_>>()?,
+            directory,
+            object_format: format.to_str_lossy().into(),
+            reader: RefCell::default(),
+            trees: RefCell::default(),
+        })
+    }
+
+    /// The names of the branches of `remote` that the clone has a tracking reference for.
+    pub(super) fn tracked(&self, remote: &str) -> Result<Vec<String>> {
+        let (all, prefix) = (
+            run(&["for-each-ref", "--format=%(refname)", "refs/remotes"])?,
+            format!("refs/remotes/{remote}/"),
+        );
+        let names = all.lines().filter_map(|line| line.to_str().ok()?.strip_prefix(&prefix));
+        Ok(names.filter(|name| *name != "HEAD").map(Into::into).collect())
+    }
+
+    /// The id and the bytes of the object that a revision names, if there is one.
+    fn find(&self, revision: &str) -> Result<Option<(ObjectId, Bytes)>> {
+        let (mut reader, failed) =
+            (self.reader.borrow_mut(), || format!("`git cat-file` cannot read {revision}"));
+        if reader.is_none() {
+            let mut command = Command::new("git");
+            let started =
+                command.args(["cat-file", "--batch"]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();
+            let mut child = started.explain(failed)?;
+            *reader = child.stdout.take().map(|output| (child, BufReader::new(output)));
+        }
+        let ((child, output), mut header) = (reader.as_mut().expect("it has started"), String::new());
+        let input = child.stdin.as_mut().expect("it is a pipe");
+        input
+            .write_all(format!("{revision}\n").as_bytes())
+            .and_then(|()| std::io::BufRead::read_line(output, &mut header))
+            .explain(failed)?;
+        if header.ends_with(" missing\n") || header.ends_with(" ambiguous\n") {
+            return Ok(None);
+        }
+        let [id, _, size] = Vec::from_iter(header.trim_end().split(' '))[..] else {
+            fail!(Io, "{}", failed(); "run `git fsck`, or in a partial clone see that its remote answers")
+        };
+        let mut bytes = vec![0; size.parse::<usize>().explain(failed)? + 1];
+        output.read_exact(&mut bytes).explain(failed)?;
+        bytes.pop();
+        Ok(Some((id_from(id.as_bytes())?, bytes.into())))
+    }
+
+    pub(super) fn object(&self, id: ObjectId) -> Result<Bytes> {
+        let found = self.find(&id.to_string())?.map(|(_, bytes)| bytes);
+        found.ok_or_else(|| error!(NotFound, "this clone lacks the object {id}"; "run `git fsck`"))
+    }
+
+    pub(super) fn resolve(&self, revision: &str) -> Result<ObjectId> {
+        let found = self.find(&format!("{revision}^{{commit}}"))?.map(|(id, _)| id);
+        found.ok_or_else(
+            || error!(NotFound, "{revision:?} names no commit in this clone"; "check its spelling"),
+        )
+    }
+
+    /// Where a shallow clone ends, it has no parents.
+    pub(super) fn commit(&self, id: ObjectId) -> Result<Commit> {
+        let mut commit = commit_from(id, &self.object(id)?)?;
+        commit.parents.retain(|_| !self.shallow.contains(&id));
+        Ok(commit)
+    }
+
+    /// Those from which none of the others descends.
+    pub(super) fn newest(&self, commits: Vec<ObjectId>) -> Result<Vec<ObjectId>> {
+        if commits.len() < 2 {
+            return Ok(commits);
+        }
+        let ids = Vec::from_iter(commits.iter().map(ObjectId::to_string));
+        let arguments = ["merge-base", "--independent"].into_iter().chain(ids.iter().map(String::as_str));
+        run(&Vec::from_iter(arguments))?.lines().map(id_from).collect()
+    }
+
+    pub(super) fn has_path(&self, tree: ObjectId, path: &RepoPath) -> Result<bool> {
+        let mut directory = Some(tree);
+        for name in path.as_bytes().split_str("/") {
+            let Some(id) = directory else { return Ok(false) };
+            if !self.trees.borrow().contains_key(&id) {
+                self.trees.borrow_mut().insert(id, self.object(id)?);
+            }
+            let bytes = self.trees.borrow()[&id].clone();
+            let Some(entry) =
+                TreeRefIter::from_bytes(&bytes, id.kind()).flatten().find(|it| it.filename == name)
+            else {
+                return Ok(false);
+            };
+            directory = entry.mode.is_tree().then(|| entry.oid.to_owned());
+        }
+        Ok(true)
+    }
+
+    /// What differs between two trees, with Git's own renames.
+    pub(super) fn changes(&self, from: ObjectId, to: ObjectId) -> Result<Vec<Change>> {
+        let [from, to] = [from, to].map(|it| it.to_string());
+        let said = run(&[
+            "diff-tree",
+            "-r",
+            "-z",
+            "-M",
+            "--raw",
+            "--no-abbrev",
+            "--ignore-submodules=none",
+            &from,
+            &to,
+        ])?;
+        let (mut fields, mut changes) = (said.split_str("\0"), Vec::new());
+        while let Some([b':', line @ ..]) = fields.next() {
+            let ([old_mode, new_mode, old, new, status], Some(path)) =
+                (&Vec::from_iter(line.split_str(" "))[..], fields.next())
+            else {
+                fail!(Io, "`git diff-tree` gave a line that ogv cannot read: {:?}", line.as_bstr());
+            };
+            let new_path = if status.starts_with(b"R") { fields.next().unwrap_or_default() } else { path };
+            let side = |path: &[u8], mode: &[u8], id: &[u8]| {
+                let (path, id) = (RepoPath::new(path), id_from(id)?);
+                match EntryMode::from_bytes(mode)
+                    .filter(|_| !id.is_null())
+                    .map(|mode| version(&path, mode, id))
+                {
+                    Some(None) => {
+                        fail!(Invalid, "{path:?} is a submodule, which ogv cannot carry"; "leave it out of the commit")
+                    }
+                    found => Result::<_>::Ok(found.flatten()),
+                }
+            };
+            changes
+                .push(Change { before: side(path, old_mode, old)?, after: side(new_path, new_mode, new)? });
+        }
+        Ok(changes)
+    }
+}
+
+impl Drop for Local {
+    fn drop(&mut self) {
+        self.reader.take().map(|(mut child, _)| child.wait());
+    }
+}

@@ -4,6 +4,7 @@ mod account;
 mod actions;
 mod adoption;
 mod calls;
+mod copies;
 mod decisions;
 mod detours;
 mod evictions;

@@ -6,7 +6,7 @@ use core::cmp::Reverse;
 use core::ops::{ControlFlow, Range};
 
 use ogv_core::{
-    Cause, Change, Conflict, Contender, Excerpt, OpId, Proposal, Result, TrackKind, WantedConflicts,
+    Cause, Change, Conflict, Contender, EditId, Excerpt, OpId, Proposal, Result, TrackKind, WantedConflicts,
 };
 
 use super::Reading;
@@ -139,7 +139,11 @@ impl Reading<'_> {
                 behind
                     .extend(shape.keeps.iter().filter(|_| shape.hunks.is_empty()).map(|&kept| (track, kept)));
             }
-            behind.extend(reader.carried(waiting)?.into_iter().map(|edit| (track, edit)));
+            let mut carried = reader.carried(waiting)?;
+            if found.change.is_none() && track == TrackKind::Content {
+                reader.add_copies(&mut carried)?;
+            }
+            behind.extend(carried.into_iter().map(|edit| (track, edit)));
         }
         let listed = BTreeSet::from_iter(found.in_tree.iter().chain(&found.waiting));
         behind.retain(|member| !listed.contains(member));
@@ -222,6 +226,48 @@ impl Reader<'_> {
                 let record = self.record(edit)?;
                 edits.extend(record.shape.needs().chain(record.shape.settles.iter().copied()));
                 edits.extend(self.bases(edit)?);
+            }
+        }
+        Ok(found)
+    }
+
+    /// Adds the open edits that hold the lines of a settled edit again, if one of `edits` is built on that.
+    fn add_copies(&mut self, edits: &mut BTreeSet<Ref>) -> Result<()> {
+        let (ledger, mut todo) = (&self.track.ledger, Vec::from_iter(edits.iter().copied()));
+        loop {
+            let mut writers = BTreeSet::new();
+            for edit in core::mem::take(&mut todo) {
+                for base in self.bases(edit)?.into_iter().filter(|&it| ledger.conflict_of(it).is_none()) {
+                    writers.insert(self.header(base)?.source.edit);
+                }
+            }
+            if writers.is_empty() {
+                return Ok(());
+            }
+            for open in ledger.conflicts.values() {
+                if open.memo.copies.get().is_none() {
+                    let found = self.copies_among(open.waiting.values().copied())?;
+                    open.memo.copies.get_or_init(|| found.into());
+                }
+                let copies =
+                    open.memo.copies.get().into_iter().flatten().filter(|it| writers.contains(&it.1));
+                todo.extend(copies.map(|it| it.0).filter(|&copy| edits.insert(copy)));
+            }
+        }
+    }
+
+    fn copies_among(&mut self, edits: impl Iterator<Item = Ref>) -> Result<Vec<(Ref, EditId)>> {
+        let mut found = Vec::new();
+        for edit in edits {
+            let record = self.record(edit)?;
+            if record.is_claimed() || !record.shape.settles.is_empty() {
+                continue;
+            }
+            found.extend(record.header.credits.iter().map(|it| (edit, it.lines.edit)));
+            for (_, lines) in record.shape.pieces.iter().filter(|(_, lines)| lines.edit != edit) {
+                let header = self.header(lines.edit)?;
+                let credited = header.credits.iter().map(|it| it.lines.edit);
+                found.extend(credited.chain([header.source.edit]).map(|writer| (edit, writer)));
             }
         }
         Ok(found)

@@ -68,6 +68,8 @@ pub struct Open {
 pub struct Memo {
     pub outline: OnceLock<Bytes>,
     pub authors: OnceLock<Parties>,
+    /// The waiting edits that may be an undo's copies, each with an edit whose lines it has.
+    pub copies: OnceLock<Box<[(Ref, EditId)]>>,
 }
 
 /// Who has a part in a conflict.

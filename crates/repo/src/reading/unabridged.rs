@@ -35,7 +35,7 @@ impl Client {
     /// A side whose lines that decision does not place may have no text.
     pub(crate) async fn unabridged(&self, reading: &Reading, decision: &Decision) -> Result<Option<Reading>> {
         if reading.case().files().flat_map(|(_, it)| all(it)).all(|each| each.proposal != Proposal::Omitted) {
-            return Box::pin(self.with_copies(reading)).await;
+            return Ok(None);
         }
         let first = if let Decision::Keep(kept) = decision { vec![kept.op] } else { Vec::new() };
         let wanted = WantedConflicts::Spans { id: reading.id, first };
@@ -46,26 +46,6 @@ impl Client {
             }
         }
         Ok(Some(again))
-    }
-
-    /// With the file's other conflicts, if a held edit is built on a settled one. An undo may hold that again in any.
-    async fn with_copies(&self, reading: &Reading) -> Result<Option<Reading>> {
-        let Some(conflict) = reading.view.conflict(reading.id).filter(|it| it.change.is_none()) else {
-            return Ok(None);
-        };
-        let open = BTreeSet::from_iter(all(conflict).map(|each| &each.source));
-        if all(conflict).flat_map(|each| &each.builds_on).all(|under| open.contains(under)) {
-            return Ok(None);
-        }
-        let again =
-            match self.read_conflict_as(reading.view.file, reading.id, WantedConflicts::All, false).await {
-                // Not all conflicts of a crowded file fit in one read.
-                Err(error) if error.code == ogv_core::Code::NotFound => return Ok(None),
-                read => read?.0,
-            };
-        let is_whole =
-            again.view.conflicts.iter().flat_map(all).all(|each| each.proposal != Proposal::Omitted);
-        Ok((is_whole && again.view.conflicts.len() > 1).then_some(again))
     }
 
     async fn with_text(&self, view: &FileView, conflict: &Conflict, decision: &Decision) -> Result<Conflict> {

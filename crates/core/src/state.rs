@@ -90,6 +90,9 @@ pub enum WantedConflicts {
         id: ConflictId,
         first: Vec<OpId>,
     },
+    /// Of each conflict, only the waiting edits that may bring back what another edit did, with their sides: all but those
+    /// that write lines of their own between gaps of applied edits. Nothing is said of what stands.
+    Borrowing,
     /// No conflict, but the texts that these edits remove and add, in [`Trace::exchanges`]. Any cut that has them gives the same.
     Exchanges(Vec<EditId>),
 }

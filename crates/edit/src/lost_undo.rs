@@ -53,7 +53,7 @@ fn copied<'a>(edits: impl Iterator<Item = &'a Edit>) -> FxHashSet<LineId> {
 }
 
 impl Draft {
-    /// Notes what is still held again in a file. The view must have all of the file's conflicts.
+    /// Notes what is still held again in a file. The view must have all of the file's held edits that copy lines.
     pub fn note_waiting(&mut self, view: &FileView) {
         let held = contenders(view).filter(|each| !each.in_tree);
         self.waiting.extend(held.flat_map(|each| copied_lines(view, each)));

@@ -105,6 +105,7 @@ impl<'a> Reading<'a> {
             None | Exchanges(_) => return Ok(selected),
             Only(id) | Deciding { id, .. } | Spans { id, .. } => return Ok([whole(id)].into()),
             Page { id, after, limit } => return Ok([(id, Part::Page(after, limit as usize))].into()),
+            Borrowing => return self.borrowers(),
             Outline | All => {
                 let ids = [&self.content, &self.names].map(|reader| reader.track.ledger.conflicts.keys());
                 let ids = ids.into_iter().flatten().chain(self.clash.iter().map(|clash| &clash.id));
@@ -139,6 +140,21 @@ impl<'a> Reading<'a> {
             selected.extend([whole(clash.id)]);
         }
         Ok(selected)
+    }
+
+    fn borrowers(&mut self) -> Result<BTreeMap<ConflictId, Part>> {
+        let mut found = BTreeMap::<_, Vec<Member>>::new();
+        for reader in [&mut self.content, &mut self.names] {
+            for (&id, open) in reader.track.ledger.conflicts.iter() {
+                for &edit in open.waiting.values() {
+                    if reader.may_borrow(edit)? {
+                        found.entry(id).or_default().push((reader.kind(), edit));
+                    }
+                }
+            }
+        }
+        let clash = self.clash.iter().map(|clash| (clash.id, Part::All));
+        Ok(found.into_iter().map(|(id, edits)| (id, Part::Edits(edits))).chain(clash).collect())
     }
 
     fn spell_out(&mut self, id: ConflictId, part: Part) -> Result<Option<Found>> {
@@ -214,6 +230,17 @@ impl Reader<'_> {
             Some(group) if self.record(group.edits.start)?.standing != Standing::Rewound => group.edits,
             _ => 0..0,
         })
+    }
+
+    fn may_borrow(&mut self, edit: Ref) -> Result<bool> {
+        let record = self.record(edit)?;
+        let (pieces, spends) = (&record.shape.pieces, &record.shape.spends);
+        let is_plain = record.shape.name.is_none()
+            && record.shape.blobs.is_empty()
+            && record.header.credits.is_empty()
+            && !pieces.is_empty()
+            && pieces.iter().all(|(_, lines)| lines.edit == edit);
+        spends.iter().try_fold(!is_plain, |may, span| Ok(may || !self.record(span.edit)?.applied()))
     }
 
     /// The conflicts that hold this edit or other attempts at it, and with `won`, those that it is in the tree in.

@@ -66,7 +66,7 @@ impl Reading<'_> {
         })?;
         let first: BTreeSet<OpId> = match wanted {
             None | Outline | HoldingOutline(_) | Undoing(_) | Exchanges(_) => return Ok(conflicts),
-            All | Only(_) | Page { .. } => BTreeSet::new(),
+            All | Only(_) | Page { .. } | Borrowing => BTreeSet::new(),
             Naming(ops)
             | Holding(ops)
             | Own(ops)
@@ -76,7 +76,7 @@ impl Reading<'_> {
         if let Holding(_) = wanted {
             self.content.omit_others(&first, &mut conflicts, &mut sided)?;
         }
-        if let Own(_) = wanted {
+        if let Own(_) | Borrowing = wanted {
             sided.retain(|it| !it.of(&mut conflicts).in_tree);
         }
         let mut budget = match wanted {
@@ -84,6 +84,7 @@ impl Reading<'_> {
             Spans { .. } => Budget::for_spans(),
             _ => Budget::default(),
         };
+        budget.has_standing &= *wanted != Borrowing;
         budget.spend(0, count * SOURCE_BYTES);
         self.content.fill_in_sides(&first, &mut conflicts, sided, budget, sources)?;
         Ok(conflicts)

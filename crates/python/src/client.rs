@@ -414,7 +414,7 @@ impl Client {
     fn sides(&self, seen: String, with_text: bool) -> Job {
         let work = async move |client: ogv_client::Client| {
             let seen = parse_seen(&seen)?;
-            let mut conflict = client.sides(&seen).await?;
+            let mut conflict = client.sides_as_seen(&seen).await?;
             client.keep_reading(&conflict.seen);
             // The outline of a wide change may show a file that is not contested, and so has nothing to merge.
             conflict.text.take_if(|_| !with_text || seen.file.is_some_and(|shown| shown != conflict.file));

@@ -11,6 +11,7 @@ use ogv_core::{
 use ogv_core::{WantedConflicts, fail};
 use ogv_edit::Case;
 use ogv_transport::Enclosures;
+use tokio::time::Instant;
 
 /// Of a wider change, a file that is only moved is read without its lines.
 pub(crate) const WHOLE_FILES: usize = 64;
@@ -34,6 +35,8 @@ pub(crate) struct Reading {
     /// The notes that a held change would delete or bring back.
     pub notes: Vec<FileView>,
     pub cut: Token,
+    /// If it was read at the present: when that answer came, and the session's token then.
+    pub current: Option<(Instant, Token)>,
     /// What the node sent along, and is not among the above.
     pub enclosed: Enclosures,
 }

@@ -91,7 +91,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         };
         decided = Some(seen.conflict);
         if let (Choice::Files(merged), Some(directory)) = (&mut choice, files) {
-            for path in client.sides(&seen).await?.paths {
+            for path in client.sides_as_seen(&seen).await?.paths {
                 let file = directory.join(OsStr::from_bytes(path.as_bytes()));
                 merged.insert(path, read(&file).map_err(|cause| error!(Io, "{cause:#}"))?);
             }

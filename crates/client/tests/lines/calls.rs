@@ -65,7 +65,7 @@ fn an_edit_or_a_change_takes_one_call_and_new_paths_one_more() {
 fn a_held_edit_and_its_decision_take_three_calls() {
     run_at(Level::SUPPORTED, async |world| {
         let changes = vec![write(&stale_views(&world).await[0], "1\nB\n3\n")];
-        assert_eq!(calls(&world, land_and_keep(&world.authors[1], changes)).await.1, "dossier_at save save");
+        assert_eq!(calls(&world, land_and_keep(&world.authors[1], changes)).await.1, "dossier save save");
     })
 }
 
@@ -73,7 +73,7 @@ fn a_held_edit_and_its_decision_take_three_calls() {
 fn so_do_a_held_change_and_its_decision() {
     run_at(Level::SUPPORTED, async |world| {
         let changes = stale_views(&world).await.iter().map(|it| write(it, "1\nB\n3\n")).collect();
-        assert_eq!(calls(&world, land_and_keep(&world.authors[1], changes)).await.1, "dossier_at save save");
+        assert_eq!(calls(&world, land_and_keep(&world.authors[1], changes)).await.1, "dossier save save");
     })
 }
 
@@ -156,6 +156,35 @@ fn a_held_delete_is_listed_without_its_dossier_unless_its_file_was_edited() {
             let parties =
                 |it: &Conflict| Vec::from_iter(it.contenders.iter().map(|it| (it.credit.op, it.in_tree)));
             assert_eq!((parties(&listed), &listed.paths), (parties(&whole), &whole.paths));
+        })
+    }
+}
+
+#[test]
+fn sides_are_shown_as_they_are_now_or_else_as_they_were_listed() {
+    run_at(Level::SUPPORTED, async |world| {
+        let (a, b) = (&world.authors[0], &world.authors[1]);
+        let outline =
+            land(b, vec![write(&stale_views(&world).await[0], "1\nB\n3\n")]).await.met.remove(0).seen;
+        land(a, vec![write(&world.files(a).await[0], "1\nA\n3\n4\n")]).await;
+        let now = b.sides(&outline).await.unwrap();
+        assert_eq!(now.text.unwrap(), "1\nA\n3\n4\n");
+        assert_eq!(b.sides_as_seen(&outline).await.unwrap().text.unwrap(), "1\nA\n3\n");
+        a.choose(&now.seen, Choice::Drop, "").await.unwrap();
+        assert_eq!(b.sides(&outline).await.unwrap().text.unwrap(), "1\nA\n3\n");
+    })
+}
+
+#[test]
+fn the_side_in_the_tree_is_read_again_unless_it_has_only_just_been_shown() {
+    for (pause, expected) in [(0, "save"), (10, "read save")] {
+        run_at(Level::SUPPORTED, async |world| {
+            let b = &world.authors[1];
+            let held = land(b, vec![write(&stale_views(&world).await[0], "1\nB\n3\n")]).await;
+            let shown = b.sides(&held.met[0].seen).await.unwrap();
+            tokio::time::sleep(std::time::Duration::from_millis(pause)).await;
+            let (kept, made) = calls(&world, b.choose(&shown.seen, Choice::Keep("A".into()), "")).await;
+            assert_eq!((kept.unwrap().saved, &made[..]), (true, expected));
         })
     }
 }

@@ -58,7 +58,7 @@ pub struct One {
 
 pub async fn conflict(Aimed(client): Aimed, Json(One { id, seen, skip }): Json<One>) -> Answer {
     let conflict =
-        if let Some(seen) = seen { client.sides(&seen).await? } else { client.conflict(&id).await? };
+        if let Some(seen) = seen { client.sides_as_seen(&seen).await? } else { client.conflict(&id).await? };
     let mut shown = Vec::from_iter(&conflict.contenders);
     shown.sort_by_key(|each| (!each.in_tree, each.credit.stamp));
     let mut contenders = Vec::new();

@@ -89,9 +89,7 @@ impl Snapshot {
         };
         let read = BTreeSet::from_iter(first.iter().filter_map(had_read));
         let ops = Vec::from_iter(BTreeSet::from_iter(read.iter().flatten().map(|edit| edit.op)));
-        let places =
-            self.operations(&ops).await?.into_iter().map(|(signed, receipt)| (signed.id, receipt.position));
-        let places = BTreeMap::from_iter(places);
+        let places = BTreeMap::from_iter(ops.iter().copied().zip(self.positions(&ops).await?));
         let cuts = read.iter().map(|edits| Cut::from_iter(edits.iter().map(|edit| places[&edit.op])));
         Ok(cuts.reduce(|all, next| all.meet(&next)).unwrap_or_default())
     }

@@ -82,11 +82,12 @@ impl Query {
                 Answer::Happened(self.happened(subject, since, shards, after, &token).await?)
             }
             Counts(ops) => {
-                let counts = |at: Located| matches!(at.standing, Standing::Counts(_));
+                let counts = |at: Located| match at.standing {
+                    Standing::Counts(position) => (position, true),
+                    Standing::Unpublished => (at.position, false),
+                };
                 let located = self.locate(&ops[..ops.len().min(FILES_PER_READ)], &token, true).await;
-                Answer::Counts(
-                    located.into_iter().map(|at| Ok(at?.is_some_and(counts))).collect::<Result<_>>()?,
-                )
+                Answer::Counts(located.into_iter().map(|at| Ok(at?.map(counts))).collect::<Result<_>>()?)
             }
             Search { searching, from, limit } => {
                 Answer::Search(self.search(&live, searching, (from, limit), &snapshot).await?)

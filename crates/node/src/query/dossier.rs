@@ -110,7 +110,7 @@ impl Query {
                     wanted
                         .extend(signed.op.claim().into_iter().flat_map(|claim| &claim.lists).map(|it| it.op));
                 }
-                operations.push(bytes);
+                operations.push((*op, bytes));
             }
             asked.extend(ops);
             own = &wanted - &asked;
@@ -133,8 +133,8 @@ impl Query {
             quick_sites(any, &Vec::from_iter(BTreeSet::from_iter(paths)), &snapshot)?.unwrap_or_default();
         let rest = others.iter().flat_map(contenders).filter(|op| !asked.contains(op));
         let rest = Vec::from_iter(BTreeSet::from_iter(rest));
-        let rest = self.few_operations(&rest, &packs_of(&*others), token).await?;
-        operations.extend(fitting(rest, &mut room));
+        let fetched = self.few_operations(&rest, &packs_of(&*others), token).await?;
+        operations.extend(rest.into_iter().zip(fitting(fetched, &mut room)));
         Ok(())
     }
 

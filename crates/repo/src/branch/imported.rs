@@ -37,7 +37,7 @@ impl Snapshot {
     /// If it starts from a tag that cannot be read, main's history stands in for that.
     pub(super) async fn as_fitted(&self, name: &str, edits: &[WorkEdit<'_>]) -> Result<Option<AsLeft>> {
         let (main, work) = (self.live().on_main(), edits[0].id.op);
-        let mut packs = main.cut_before(main.operations(&[work]).await?[0].1.position).await?;
+        let mut packs = main.cut_before(main.positions(&[work]).await?[0]).await?;
         for _ in 0..=MISSED_CHANGES {
             let then = main.at(Token { cluster: self.token().cluster, packs }).branch_over_main(name).await?;
             let branch = then.with_later_work([work].into(), &files_of(edits)).await?;

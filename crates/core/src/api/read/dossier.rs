@@ -29,8 +29,9 @@ pub struct Dossier {
     pub file: Result<FileAnswer>,
     /// The other files of a held change, each whole and with the conflict.
     pub others: Vec<FileAnswer>,
-    /// A held change's attempts and parts, and the contenders if they are wanted. Each is [`Signed::bytes`](crate::Signed::bytes).
-    pub operations: Vec<Bytes>,
+    /// A held change's attempts and parts, and the contenders if they are wanted. Each is an id with its
+    /// [`Signed::bytes`](crate::Signed::bytes).
+    pub operations: Vec<(crate::OpId, Bytes)>,
     /// Of the paths that a held change gives. None of them has files beneath it.
     pub sites: Sites,
 }

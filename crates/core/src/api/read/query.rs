@@ -45,7 +45,8 @@ pub enum Query {
     /// What has happened to the subject's edits in some shards, between `since` and this cut, by ascending file. Unlike
     /// [`Query::Notices`], it does not wait, leaves nothing out and repeats nothing.
     Happened { subject: Subject, since: Token, shards: ShardSet, after: Option<FileId> },
-    /// For each of these operations, whether it counts at this cut. It answers for at most [`FILES_PER_READ`].
+    /// For each of these operations that is saved at this cut, the position that its receipt has, and whether it counts.
+    /// It answers for at most [`FILES_PER_READ`].
     Counts(#[serde(deserialize_with = "codec::cut_short::<{ FILES_PER_READ }, _, _, _>")] Vec<OpId>),
     /// The notes at or above these directories, and those that a file would meet which followed any of them.
     /// The root stands for every note.
@@ -75,7 +76,7 @@ pub enum Answer {
     Search(SearchPage),
     Keys(Page<KeyFacts>),
     Happened(Page<FileNotices>),
-    Counts(Vec<bool>),
+    Counts(Vec<Option<(crate::Position, bool)>>),
     Notes(NoteSet),
     Branch(Vec<BranchFacts>),
     Branches(Page<OpenBranch>),

@@ -2,6 +2,8 @@
 //! cluster does in the same time when it is idle. If you lower a count, lower its budget to about 15% above it.
 //! Every run gives the same counts, but for a few allocations in ten thousand, which follow the seeds of hash maps.
 
+mod decisions;
+
 use std::array::from_fn;
 
 use futures::TryStreamExt;

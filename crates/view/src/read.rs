@@ -7,7 +7,7 @@ use ogv_core::{
     Edit, EditId, Entry, FileId, FileView, ImageUpdate, ImageVersion, OpId, Patch, Piece, RepoPath, Result,
     Role, Shard, Step, TrackKind, Wanted, WantedConflicts, fail, limits,
 };
-use ogv_reduce::ImageState;
+use ogv_reduce::{FileState, ImageState};
 
 use crate::chain::{Link, plain_create};
 use crate::content::{Effort, Looked, Seen, is_much};
@@ -31,6 +31,15 @@ const FILES_PER_PATH: usize = 16;
 
 fn too_large<T>(file: FileId) -> Result<T> {
     fail!(TooLarge, "file {file} has more than {LARGEST_TEXT} bytes of lines"; "read it in ranges")
+}
+
+/// Whether the conflicts that a read wants are few and small.
+fn is_quick(wanted: &WantedConflicts, state: FileState) -> Result<bool> {
+    Ok(match *wanted {
+        WantedConflicts::None | WantedConflicts::Own(_) | WantedConflicts::Exchanges(_) => true,
+        WantedConflicts::Deciding { id, .. } if state.waiting_in(id) <= QUICK_CONFLICTS as usize => true,
+        _ => state.open_conflicts()? <= QUICK_CONFLICTS && state.waiting_edits() <= QUICK_WAITING,
+    })
 }
 
 impl View {
@@ -156,15 +165,7 @@ impl View {
                 None => return Ok(None),
                 Some(Looked::Image(view, at)) => (at, view),
                 Some(Looked::Track(seen)) => {
-                    let is_survey = !matches!(
-                        wanted.conflicts,
-                        WantedConflicts::None | WantedConflicts::Own(_) | WantedConflicts::Exchanges(_)
-                    );
-                    if effort == Effort::Quick
-                        && is_survey
-                        && (seen.state().open_conflicts()? > QUICK_CONFLICTS
-                            || seen.state().waiting_edits() > QUICK_WAITING)
-                    {
+                    if effort == Effort::Quick && !is_quick(&wanted.conflicts, seen.state())? {
                         return Ok(None);
                     }
                     if let Some((still, known)) = seen.still.as_ref().zip(known) {

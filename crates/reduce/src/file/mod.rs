@@ -68,6 +68,12 @@ impl<'a> FileState<'a> {
         conflicts.map(|open| open.waiting.len()).sum()
     }
 
+    /// How many edits wait in one conflict.
+    pub fn waiting_in(&self, id: ogv_core::ConflictId) -> usize {
+        let parts = [self.content, self.names].into_iter().filter_map(|it| it.ledger.conflicts.get(&id));
+        parts.map(|open| open.waiting.len()).sum()
+    }
+
     fn reading(&self) -> Result<Option<Reading<'a>>> {
         (self.names.exists() && self.content.exists()).then(|| self.begin_reading()).transpose()
     }

@@ -7,7 +7,8 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_client::Listing;
 use ogv_client::report::Conflict;
-use ogv_core::{FileId, RepoPath, Result};
+use ogv_core::api::Target;
+use ogv_core::{FileId, RepoPath, Result, Wanted};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
@@ -56,7 +57,7 @@ impl Arbiters {
     }
 }
 
-/// One of an arbiter's hands. It lists a file's conflicts for each edit that was left there, until the load ends.
+/// One of an arbiter's hands. It looks for a file's conflicts for each edit that was left there, until the load ends.
 pub async fn arbitrate(run: Arc<Run>, who: usize, seed: u64) {
     let (agent, mut rng) = (&run.arbiters.agents[who], SmallRng::seed_from_u64(seed));
     while let Ok((file, path)) = tokio::time::timeout_at(run.end, run.arbiters.next()).await
@@ -73,13 +74,17 @@ async fn see_to(
     path: RepoPath,
     rng: &mut SmallRng,
 ) -> Result<()> {
-    let listing = agent.client.list_conflicts(Listing { scope: path, author: None });
-    let mut open: Vec<Conflict> = run.timed(Timing::FileConflicts, listing.try_collect()).await?;
     let left_open = if file == run.files.id(Shared::Hot) { run.load.hot_conflicts } else { 0 };
-    let (surplus, now) = (open.len().saturating_sub(left_open as usize), agent.client.cluster().now());
-    let is_old = |stamp: u64| stamp + GRACE.as_millis() as u64 <= now;
-    open.retain(|conflict| conflict.contenders.iter().any(|each| !each.in_tree && is_old(each.credit.stamp)));
-    for conflict in open.partial_shuffle(rng, surplus.min(DECIDED_AT_MOST)).0 {
+    let listing = async {
+        let mut most = DECIDED_AT_MOST;
+        if left_open > 0 {
+            let head = Wanted { lines: Some(0..0), ..Wanted::default() };
+            let open = agent.client.read(Target::File(file), head).await?.open_conflicts;
+            most = most.min(open.saturating_sub(left_open) as usize);
+        }
+        agent.client.sample_conflicts(&Listing { scope: path, author: None }, most, GRACE).await
+    };
+    for conflict in &run.timed(Timing::FileConflicts, listing).await? {
         let way = match rng.gen_range(0..3) {
             0 => Way::Keep(conflict.contenders.choose(rng).expect("a conflict has contenders").edit),
             1 => Way::All,

@@ -388,13 +388,28 @@ impl Client {
 
     /// The open conflicts within `path`. With `mine`, those that name this key's edits. Each fetches its sides,
     /// as they were when it was listed, when they are first used.
-    #[pyo3(signature = (path = None, *, mine = false))]
-    fn conflicts(&self, py: Python<'_>, path: Option<Place>, mine: bool) -> PyResult<Job> {
+    ///
+    /// With `sample`, only so many, picked by chance, which costs the same however many are open. With `older_than`, only
+    /// those in which an edit has waited for so many seconds.
+    #[pyo3(signature = (path = None, *, mine = false, sample = None, older_than = 0.0))]
+    fn conflicts(
+        &self,
+        py: Python<'_>,
+        path: Option<Place>,
+        mine: bool,
+        sample: Option<usize>,
+        older_than: f64,
+    ) -> PyResult<Job> {
+        let age = std::time::Duration::try_from_secs_f64(older_than)
+            .map_err(|_| pyo3::exceptions::PyValueError::new_err("older_than must be 0 or more seconds"))?;
         let listing =
             Listing { scope: Place::scope(path), author: mine.then_some(self.client.signer().author) };
         let held = self.held(py)?;
         Ok(self.job(
-            |client| client.list_conflicts(listing).try_collect::<Vec<_>>(),
+            async move |client: ogv_client::Client| match sample {
+                None if age.is_zero() => client.list_conflicts(listing).try_collect::<Vec<_>>().await,
+                most => client.sample_conflicts(&listing, most.unwrap_or(usize::MAX), age).await,
+            },
             move |py, mut all| {
                 all.sort_by(|a, b| a.path.cmp(&b.path));
                 each(py, &all, |outline| conflicts::lazy(py, &held, outline))

@@ -54,6 +54,7 @@ mod reporter;
 mod resolve;
 mod rewrites;
 mod rules;
+mod sample;
 mod search;
 #[doc(hidden)]
 pub mod secrets;

@@ -20,6 +20,7 @@ mod on_branch;
 mod owed;
 mod paths;
 mod planted;
+mod samples;
 mod search;
 mod shapes;
 mod sizes;

@@ -13,6 +13,8 @@ use crate::scheduler::{Patience, Work, Yielding};
 const CONFLICTS_PER_PAGE: u32 = 1000;
 /// Each view is asked for its share of a page and this many more, as conflicts' ids are spread evenly.
 const SPARE_CONFLICTS: u32 = 16;
+/// A page of no more costs about as much as the read of a file.
+const FEW_CONFLICTS: usize = 64;
 /// A change with no more is outlined on the caller's thread, if its files allow.
 const QUICK_ATTEMPTS: usize = 8;
 /// A view looks at no more files in one turn.
@@ -94,6 +96,11 @@ impl Query {
                 live.watch(live.view.conflict_of_change(&listing, &snapshot, Effort::Quick))?
         {
             return Ok(page);
+        }
+        // Deciders ask for a few conflicts of one file. If they gave way to the load, its conflicts would pile up.
+        if listing.is_live && listing.limit <= FEW_CONFLICTS && listing.shards.iter().nth(1).is_none() {
+            let _turn = live.turn(Work::Find).await?;
+            return live.slowly(move |view| view.conflicts(&listing, &snapshot)).await;
         }
         let (work, patience) = match listing.filter.ids {
             Some(_) => (Work::Find, Patience::Endless),

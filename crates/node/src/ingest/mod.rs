@@ -18,6 +18,7 @@ mod packer;
 mod parents;
 mod paths;
 mod rights;
+mod signatures;
 mod signer;
 mod staleness;
 mod throttle;

@@ -7,11 +7,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ogv_core::{Code, Cut, Error, OpId, Placement, Position, Result, StreamId, error, fail, verify_batch};
+use ogv_core::{Code, Cut, Error, OpId, Placement, Position, Result, StreamId, error, fail};
 use ogv_net::pause_until;
 use ogv_store::Store;
 use parking_lot::Mutex;
-use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot};
@@ -21,9 +20,10 @@ use crate::clock::Clock;
 use crate::cluster::{Pace, Peers};
 use crate::feed::{Entrant, Feeds, Handed, LinkId, label_of};
 use crate::ingest::holding::InHand;
+use crate::ingest::signatures::Signatures;
 use crate::ingest::throttle::Throttle;
 use crate::vitals::Vitals;
-use crate::work::{INLINE_BYTES, sized};
+use crate::work::INLINE_BYTES;
 
 const QUEUE: usize = 16_384;
 const PACK_BYTES: usize = 1 << 20;
@@ -289,10 +289,11 @@ impl Packer {
         self: Arc<Self>,
         mut queue: mpsc::Receiver<Queued>,
         mut handed: mpsc::UnboundedReceiver<Handed>,
-        mut random: StdRng,
+        random: StdRng,
     ) -> Option<()> {
         let mut base = Base { stream: self.store.stream(), cut: Cut::default(), renewed: None };
         let (mut waiting, mut last) = (VecDeque::<Queued>::new(), Instant::now());
+        let mut signatures = Signatures::new(random);
         let unpack = |(link, sent, entrants): Handed| {
             entrants.into_iter().map(move |(number, entrant)| (entrant, Origin::Handed(link, number, sent)))
         };
@@ -322,10 +323,8 @@ impl Packer {
                 bytes += next.0.bytes.len();
                 batch.push(next);
             }
-            let signatures: Vec<_> = batch.iter().map(|(it, _)| (it.key, it.op, it.signature)).collect();
-            let random = StdRng::from_rng(&mut random).expect("a seeded generator cannot fail");
-            // Checking one signature takes as long as handling some kilobytes. So at most 64 are checked in place.
-            let verdicts = sized(signatures.len() * 2048, move || verify_batch(&signatures, random)).await;
+            let signings = batch.iter().map(|(it, _)| (it.key, it.op.0, it.signature));
+            let verdicts = signatures.check(signings.collect()).await;
             let (mut good, mut outcomes) = (Vec::with_capacity(batch.len()), Outcomes::default());
             let bars = self.peers.intents.bars.lock().await;
             // Read before the look for a freeze, so that one just after that does not make stale edits seem new.

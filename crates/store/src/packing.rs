@@ -60,7 +60,7 @@ impl Packer {
 }
 
 fn encoder() -> Result<raw::Encoder<'static>> {
-    let mut zstd = raw::Encoder::new(3)?;
+    let mut zstd = raw::Encoder::new(1)?;
     for parameter in [CParameter::WindowLog(WINDOW_LOG), CParameter::HashLog(15), CParameter::ChainLog(14)] {
         zstd.set_parameter(parameter)?;
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::{
-    Edit, EditId, FileId, Held, Manner, OpId, Rename, RepoPath, Result, Signed, TrackKind, Wanted,
+    Body, Edit, EditId, FileId, Held, Manner, OpId, Rename, RepoPath, Result, Signed, TrackKind, Wanted,
 };
 use ogv_reduce::{ImageState, Paths};
 use serde::{Deserialize, Serialize};
@@ -116,27 +116,27 @@ impl View {
         files.filter(|it| it.0.op != signed.id && self.files.find(*it).is_none()).map(|it| it.0.op).collect()
     }
 
+    /// Whether an operation only changes the lines of one file of this view's, whose image shows that they meet nothing.
+    /// [`View::check`] would then find nothing either, while no attempt is in doubt.
+    pub fn is_plainly_free(&self, signed: &Signed) -> Result<bool> {
+        let Body::Edits(edits) = &signed.op.body else { return Ok(false) };
+        let [edit @ Edit::Content { file, .. }] = &edits[..] else { return Ok(false) };
+        let Some(ix) = self.files.find(FileId(*file)).filter(|_| self.serves(FileId(*file))) else {
+            return Ok(false);
+        };
+        let by_image = |state: ImageState| are_free(&state, signed.id, [edit]).map(Some);
+        Ok(self.contents.ask(ix, (None, Effort::Quick), by_image, |_| Ok(false))? == Some(true))
+    }
+
     /// Compares edits of a file of this view's shards with that file as it is now.
     pub fn check(&self, checking: &Checking, effort: Effort) -> Result<Option<Checked>> {
         let Some(ix) = self.files.find(checking.file) else {
             return check_tracks(None, checking).map(Some);
         };
         let by_image = |state: ImageState| {
-            let mut is_free = checking.taken.is_empty() && state.names.has_path();
-            is_free &= checking.doubted.is_empty() || !state.image.has_claims() && !state.names.has_claims();
-            for (_, edit) in checking
-                .edits
-                .iter()
-                .filter(|(_, edit)| edit.terms().manner.is_checked() || !edit.settles().is_empty())
-            {
-                is_free = is_free
-                    && edit.settles().is_empty()
-                    && match edit {
-                        Edit::Name { change: Some(Rename { entry: None, .. }), .. } => false,
-                        Edit::Name { .. } => !state.names.contests(edit)?,
-                        _ => state.image.is_free(checking.op, edit),
-                    };
-            }
+            let is_free = checking.taken.is_empty()
+                && (checking.doubted.is_empty() || !state.image.has_claims() && !state.names.has_claims())
+                && are_free(&state, checking.op, checking.edits.iter().map(|(_, edit)| edit))?;
             Ok(is_free.then(Checked::default))
         };
         self.contents.ask(ix, (None, effort), by_image, |seen| {
@@ -182,6 +182,21 @@ impl View {
         let beneath = self.list(path, true, None, leaving.len() + 2, now)?.items;
         Ok(beneath.iter().filter_map(|listed| listed.file).any(|(file, _)| stays(file)))
     }
+}
+
+/// Whether a file's image is enough to show that these edits of `op` meet nothing.
+fn are_free<'a>(state: &ImageState, op: OpId, edits: impl IntoIterator<Item = &'a Edit>) -> Result<bool> {
+    let mut is_free = state.names.has_path();
+    for edit in edits.into_iter().filter(|it| it.terms().manner.is_checked() || !it.settles().is_empty()) {
+        is_free = is_free
+            && edit.settles().is_empty()
+            && match edit {
+                Edit::Name { change: Some(Rename { entry: None, .. }), .. } => false,
+                Edit::Name { .. } => !state.names.contests(edit)?,
+                _ => state.image.is_free(op, edit),
+            };
+    }
+    Ok(is_free)
 }
 
 /// `seen` is `None` for a file that the view does not have yet.

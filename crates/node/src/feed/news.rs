@@ -43,7 +43,8 @@ impl Feeds {
         Ok(cut)
     }
 
-    fn news_at_hand(&self, now: Instant) -> Option<Arc<Cut>> {
+    /// The same, if nobody need be asked.
+    pub fn news_at_hand(&self, now: Instant) -> Option<Arc<Cut>> {
         self.news.lock().iter().find(|(at, _)| now < *at + FRESH).map(|(_, cut)| cut.clone())
     }
 

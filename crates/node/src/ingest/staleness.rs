@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ogv_core::api::IfStale;
-use ogv_core::{Body, Cut, Edit, FileId, Held, Level, Manner, OpId, Position};
+use ogv_core::{Body, Cut, FileId, Held, Level, Manner, OpId, Position};
 use ogv_core::{Result, Signed, fail};
 use ogv_view::Checked;
+use tokio::time::Instant;
 
 use crate::feed::Feeds;
 use crate::ingest::claims::Claims;
@@ -50,6 +51,34 @@ impl Finding {
     }
 }
 
+/// Which of a call's operations the views are asked about.
+struct Questions {
+    level: Level,
+    if_stale: IfStale,
+    has_checked: bool,
+    is_import: bool,
+}
+
+impl Questions {
+    /// Whether anything would be done if `signed` were stale.
+    fn acts_on(&self, signed: &Signed) -> bool {
+        match (self.if_stale, &signed.op.body) {
+            _ if self.has_checked => false,
+            (IfStale::Refuse, Body::Claim(_) | Body::Part(_) | Body::Edits(_) | Body::Publish(_)) => true,
+            (IfStale::Hold, Body::Edits(_) | Body::Publish(_)) => self.level >= Level::FORMAT_2,
+            _ => false,
+        }
+    }
+
+    fn has_any(&self, signed: &Signed) -> bool {
+        let may_settle_a_claim = self.level >= Level::CLAIMS
+            && !self.is_import
+            && !signed.op.is_claimed()
+            && signed.op.edits().iter().any(|edit| !edit.settles().is_empty());
+        self.acts_on(signed) || may_settle_a_claim
+    }
+}
+
 pub struct Checker {
     pub signer: Arc<Signer>,
     pub query: Arc<Query>,
@@ -58,6 +87,44 @@ pub struct Checker {
 }
 
 impl Checker {
+    fn questions(
+        &self,
+        live: &LiveView,
+        (if_stale, has_checked): (IfStale, bool),
+        is_import: bool,
+    ) -> Questions {
+        let level = live.view.catalog().features().level();
+        Questions {
+            level,
+            if_stale,
+            has_checked: has_checked && self.claims.in_doubt(live).is_empty(),
+            is_import,
+        }
+    }
+
+    /// What [`Checker::check`] would find of one new operation, if this view shows that at once. It `needs` some packs.
+    pub fn check_at_once(
+        &self,
+        live: &LiveView,
+        signed: &Signed,
+        terms: (IfStale, bool),
+        needs: [&Cut; 2],
+    ) -> Result<Option<Finding>> {
+        let questions = self.questions(live, terms, false);
+        if !questions.has_any(signed) {
+            return Ok(Some(Finding::Current));
+        }
+        let (Some(news), cut) = (self.feeds.news_at_hand(Instant::now()), live.view.cut()) else {
+            return Ok(None);
+        };
+        let is_free = questions.acts_on(signed)
+            && needs.into_iter().chain([&*news]).all(|packs| cut.covers(packs))
+            && self.claims.in_doubt(live).is_empty()
+            && live.is_ready()
+            && live.watch(live.view.is_plainly_free(signed))?;
+        Ok(is_free.then_some(Finding::Compared))
+    }
+
     /// A finding for each of `ops`. If their client `has_checked` them just now, that is believed, unless some attempt
     /// is in doubt.
     pub async fn check(
@@ -67,24 +134,10 @@ impl Checker {
         has_checked: bool,
         context: Context<'_>,
     ) -> Vec<Result<Finding>> {
-        let level = context.live.view.catalog().features().level();
-        let has_checked = has_checked && self.claims.in_doubt(context.live).is_empty();
-        let acts = |signed: &Signed| match (if_stale, &signed.op.body) {
-            _ if has_checked => false,
-            (IfStale::Refuse, Body::Claim(_) | Body::Part(_) | Body::Edits(_) | Body::Publish(_)) => true,
-            (IfStale::Hold, Body::Edits(_) | Body::Publish(_)) => level >= Level::FORMAT_2,
-            _ => false,
-        };
-        let may_settle_a_claim = |signed: &Signed| {
-            let settles = |edit: &Edit| !edit.settles().is_empty();
-            level >= Level::CLAIMS
-                && !context.is_import
-                && !signed.op.is_claimed()
-                && signed.op.edits().iter().any(settles)
-        };
+        let questions = self.questions(context.live, (if_stale, has_checked), context.is_import);
         let mut findings = vec![Ok(Finding::Current); ops.len()];
         let (places, asked): (Vec<usize>, Vec<&Signed>) =
-            ops.iter().copied().enumerate().filter(|(_, it)| acts(it) || may_settle_a_claim(it)).unzip();
+            ops.iter().copied().enumerate().filter(|(_, it)| questions.has_any(it)).unzip();
         if asked.is_empty() {
             return findings;
         }
@@ -92,10 +145,11 @@ impl Checker {
             Err(error) => places.into_iter().for_each(|place| findings[place] = Err(error.clone())),
             Ok(all) => {
                 for (place, stale) in places.into_iter().zip(all) {
-                    findings[place] = stale.map(|stale| match stale.filter(|_| acts(ops[place])) {
-                        None => Finding::Current,
-                        Some(stale) => Finding::Compared.with_stale(stale, if_stale),
-                    });
+                    findings[place] =
+                        stale.map(|stale| match stale.filter(|_| questions.acts_on(ops[place])) {
+                            None => Finding::Current,
+                            Some(stale) => Finding::Compared.with_stale(stale, if_stale),
+                        });
                 }
             }
         }

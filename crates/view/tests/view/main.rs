@@ -1,6 +1,7 @@
 //! Views against a repository in memory, at past cuts and across power losses.
 
 mod busy;
+mod checks;
 mod closing;
 mod crowd;
 mod effort;

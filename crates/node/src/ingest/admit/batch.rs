@@ -4,15 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ogv_core::api::{Driving, IfStale, ImportTerms, Saving};
+use ogv_core::api::{Driving, IfStale, ImportTerms, Saved, Saving};
 use ogv_core::periods::FRESH_CHECK;
-use ogv_core::{Cut, NodeId, OpId, PublicKey, ReceiptKey, Result, Signed, Token};
+use ogv_core::{Body, Cut, NodeId, OpId, Position, PublicKey, ReceiptKey, Result, Signed, Token};
 use ogv_view::Guard;
 use tokio::sync::{Mutex, OnceCell};
 use tokio::time::Instant;
 
 use crate::cluster::Peers;
 use crate::feed::Feeds;
+use crate::ingest::binding::UnderWay;
 use crate::ingest::claims::Claims;
 use crate::ingest::packer::Packer;
 use crate::ingest::parents::{Finder, Parents};
@@ -36,11 +37,14 @@ pub struct Admission {
     pub(super) receipts: ReceiptKey,
     pub(super) claims: Arc<Claims>,
     pub(super) tagging: super::tagging::Tagging,
-    pub(super) under_way: crate::ingest::binding::UnderWay,
+    pub(super) under_way: UnderWay,
     /// Held from the check of a series until the view has it.
     pub(super) extending: Mutex<()>,
     pub(super) vitals: Arc<Vitals>,
 }
+
+/// One of a call's operations, unless its bytes are refused.
+pub(super) type Decoded = Result<Arc<Signed>>;
 
 /// An operation whose author may make it, on its way to the packer.
 pub(super) struct Candidate {
@@ -55,7 +59,12 @@ pub(super) struct Candidate {
 pub(super) struct Batch<'a> {
     pub live: &'a LiveView,
     pub began: Instant,
+    pub saving: &'a Saving,
+    pub decoded: &'a [Decoded],
+    /// The same, by id.
     pub ops: BTreeMap<OpId, Arc<Signed>>,
+    /// Until its edits have entered, a new rule is not acknowledged.
+    pub under_way: Option<Arc<()>>,
     pub token: &'a Token,
     pub if_stale: IfStale,
     /// The protected paths that bind it, if it is history.
@@ -70,8 +79,9 @@ pub(super) struct Batch<'a> {
     /// Until when its sender's own check holds.
     pub checked_until: Option<Instant>,
     pub driving: Driving,
-    /// The key that sends it.
+    /// The key that sends it, and the grant that this acts under, unless it has stopped working.
     pub sender: PublicKey,
+    pub caller: Result<OpId>,
     /// Asked only if some grant has ended.
     pub stalled: OnceCell<Vec<(NodeId, Duration)>>,
 }
@@ -79,16 +89,20 @@ pub(super) struct Batch<'a> {
 impl<'a> Batch<'a> {
     pub fn new(
         live: &'a LiveView,
-        (sender, is_in_force): (PublicKey, bool),
-        saving: &Saving,
-        decoded: &[Result<Arc<Signed>>],
+        (sender, caller): (PublicKey, Result<OpId>),
+        (saving, decoded): (&'a Saving, &'a [Decoded]),
         token: &'a Token,
+        calls: &UnderWay,
     ) -> Self {
+        let lands_at_once = |it: &Arc<Signed>| matches!(it.op.body, Body::Edits(_) | Body::Publish(_));
+        let under_way = decoded.iter().flatten().any(lands_at_once).then(|| calls.begin());
+        let mut ops = BTreeMap::new();
+        ops.extend(decoded.iter().flatten().map(|signed| (signed.id, signed.clone())));
         let age = saving.checked_ms_ago.map(|age| Duration::from_millis(age.into()));
         let mut driving = saving.driving.unwrap_or_default();
         // An attempt that lingers keeps rivals out, and can be asked for again and again.
-        driving.pauses &= is_in_force;
-        driving.remakes &= is_in_force;
+        driving.pauses &= caller.is_ok();
+        driving.remakes &= caller.is_ok();
         driving.is_new &= !saving.is_repeat;
         let is_bound = saving.if_stale == IfStale::Ignore && !saving.overrides_rules;
         let own_rules = match saving.terms.as_deref() {
@@ -98,7 +112,10 @@ impl<'a> Batch<'a> {
         Self {
             live,
             began: Instant::now(),
-            ops: decoded.iter().flatten().map(|signed| (signed.id, signed.clone())).collect(),
+            saving,
+            decoded,
+            ops,
+            under_way,
             token,
             if_stale: saving.if_stale,
             guard: is_bound.then(|| live.view.catalog().guard_without(own_rules)).flatten(),
@@ -112,8 +129,21 @@ impl<'a> Batch<'a> {
             checked_until: age.map(|age| Instant::now() + FRESH_CHECK.saturating_sub(age)),
             driving,
             sender,
+            caller,
             stalled: OnceCell::new(),
         }
+    }
+
+    /// Its operations that are acknowledged and new here, each with its outcome.
+    pub fn acknowledged<'o>(
+        &self,
+        outcomes: &'o mut [Result<Saved>],
+    ) -> impl Iterator<Item = (&'a Signed, Position, &'o mut Result<Saved>)> + use<'a, 'o> {
+        let new = if self.is_import() { &[] } else { self.decoded };
+        new.iter().zip(outcomes).filter_map(|(signed, outcome)| match (signed, &*outcome) {
+            (Ok(signed), Ok(Saved::Acked(ack))) => Some((&**signed, ack.receipt.position, outcome)),
+            _ => None,
+        })
     }
 
     pub fn is_import(&self) -> bool {

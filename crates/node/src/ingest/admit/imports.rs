@@ -1,10 +1,9 @@
-//! What imports ask besides saving: see [`ImportTerms`](ogv_core::api::ImportTerms).
+//! What imports ask besides saving: see [`ImportTerms`].
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
-use ogv_core::api::{LogFilter, OpKind, Saved, Target};
+use ogv_core::api::{ImportTerms, LogFilter, OpKind, Reply, Response, Saved, Target};
 use ogv_core::{
     Body, Code, ConflictKind, Cut, Edit, EditId, Error, FileId, Held, OpId, Rename, Result, Signed, Token,
     TrackKind, Wanted, WantedConflicts,
@@ -25,7 +24,7 @@ const PAGE: u32 = 256;
 const CLAIM_WAIT: Duration = Duration::from_secs(3);
 const CLAIM_PAUSE: Duration = Duration::from_millis(20);
 
-pub(super) fn may_vouch(live: &LiveView, caller: &Result<OpId>) -> bool {
+fn may_vouch(live: &LiveView, caller: &Result<OpId>) -> bool {
     caller.as_ref().is_ok_and(|&grant| live.view.catalog().author(grant).is_some_and(|it| it.grant.vouch))
 }
 
@@ -51,15 +50,33 @@ fn unsaved(error: Option<&Error>) -> Result<Saved> {
 }
 
 impl Admission {
+    pub(super) async fn save_import(&self, batch: &mut Batch<'_>) -> Result<Response> {
+        let (live, token) = (batch.live, batch.token);
+        let unsaved = |outcomes| Ok(Response { token: token.clone(), reply: Reply::Save(outcomes) });
+        match batch.saving.terms.as_deref() {
+            Some(ImportTerms::History { is_trial: true, .. }) if batch.is_import() => {
+                unsaved(self.try_history(batch).await)
+            }
+            Some(ImportTerms::Series { label, since, own, .. }) if may_vouch(live, &batch.caller) => {
+                let Some(_turn) = self.begin_extending(live, label, since, own).await? else {
+                    return unsaved(vec![Ok(Saved::Stale(Vec::new())); batch.decoded.len()]);
+                };
+                let response = self.save_catalog(batch).await?;
+                live.reach(&response.token.packs).await.ok();
+                if let Err(error) = self.hold_crossed_deletes(batch).await {
+                    tracing::debug!(%error, "cannot tell whether an imported delete has crossed a change");
+                }
+                Ok(response)
+            }
+            _ => self.save_catalog(batch).await,
+        }
+    }
+
     /// Refuses the operations that a rule would stop, unless they are saved already.
-    pub(super) async fn try_history(
-        &self,
-        batch: &Batch<'_>,
-        decoded: &[Result<Arc<Signed>>],
-    ) -> Vec<Result<Saved>> {
+    async fn try_history(&self, batch: &Batch<'_>) -> Vec<Result<Saved>> {
         let context = Context { live: batch.live, beside: &batch.ops, token: batch.token, is_import: true };
-        let mut outcomes = Vec::with_capacity(decoded.len());
-        for signed in decoded {
+        let mut outcomes = Vec::with_capacity(batch.decoded.len());
+        for signed in batch.decoded {
             outcomes.push(match signed {
                 Ok(signed) => {
                     let bounds = Bounds::on_trial(batch.guard.as_ref(), signed);
@@ -68,19 +85,14 @@ impl Admission {
                 Err(error) => Err(error.clone()),
             });
         }
-        self.acknowledge_saved(batch, decoded, &mut outcomes).await;
+        self.acknowledge_saved(batch, &mut outcomes).await;
         outcomes
     }
 
     /// History keeps its order, so nothing is saved after a new operation that is forbidden.
-    pub(super) async fn stop_at_a_rule(
-        &self,
-        batch: &Batch<'_>,
-        decoded: &[Result<Arc<Signed>>],
-        candidates: &mut [Result<Candidate>],
-    ) {
+    pub(super) async fn stop_at_a_rule(&self, batch: &Batch<'_>, candidates: &mut [Result<Candidate>]) {
         let mut outcomes = Vec::from_iter(candidates.iter().map(|it| unsaved(it.as_ref().err())));
-        self.acknowledge_saved(batch, decoded, &mut outcomes).await;
+        self.acknowledge_saved(batch, &mut outcomes).await;
         if let Some((place, refusal)) =
             outcomes.into_iter().enumerate().find_map(|(at, it)| Some((at, it.err()?)))
         {
@@ -89,7 +101,7 @@ impl Admission {
     }
 
     /// A delete is checked before it is saved, so it can miss a change that misses it. After a look, one has seen the other.
-    pub(super) async fn hold_crossed_deletes(&self, batch: &Batch<'_>) -> Result<()> {
+    async fn hold_crossed_deletes(&self, batch: &Batch<'_>) -> Result<()> {
         let (live, mut deletes) = (batch.live, BTreeMap::new());
         for signed in batch.ops.values().filter(|it| matches!(it.op.body, Body::Edits(_))) {
             for (index, edit) in (0..).zip(signed.op.edits()) {
@@ -134,7 +146,7 @@ impl Admission {
 
     /// Waits for the calls that are extending a series here, and learns what other nodes have saved. Gives no turn if
     /// someone else has extended this one.
-    pub(super) async fn begin_extending(
+    async fn begin_extending(
         &self,
         live: &LiveView,
         label: &(String, String),

@@ -36,14 +36,9 @@ impl Admission {
 
     /// An operation that is saved is acknowledged again, whatever has changed since. Any other is refused for good
     /// only if no earlier copy can be saved later.
-    pub(super) async fn acknowledge_saved(
-        &self,
-        batch: &Batch<'_>,
-        decoded: &[Result<Arc<Signed>>],
-        outcomes: &mut [Result<Saved>],
-    ) {
+    pub(super) async fn acknowledge_saved(&self, batch: &Batch<'_>, outcomes: &mut [Result<Saved>]) {
         let live = batch.live;
-        let refused = decoded.iter().zip(outcomes).filter(|(_, outcome)| is_refused(outcome));
+        let refused = batch.decoded.iter().zip(outcomes).filter(|(_, outcome)| is_refused(outcome));
         let refused =
             Vec::from_iter(refused.filter_map(|(signed, outcome)| Some((signed.as_ref().ok()?, outcome))));
         if refused.is_empty() {

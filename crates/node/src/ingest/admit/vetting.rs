@@ -69,14 +69,7 @@ impl Admission {
         let mut findings = self.checker.check(&ops, batch.if_stale, batch.is_checked, context).await;
         let mut looks = Vec::new();
         for (Candidate { signed, .. }, finding) in candidates.iter().zip(&mut findings) {
-            let bounds = match context.is_import {
-                true => Bounds::of_imported(batch.guard.as_ref(), signed),
-                false => Bounds::of(&live.view.catalog(), signed),
-            };
-            if Rights::must_look(signed)
-                || !bounds.are_none()
-                || !live.view.unknown_creators(signed).is_empty()
-            {
+            if let Some(bounds) = self.to_look_into(batch, signed) {
                 looks.push(Box::pin(async move {
                     if let Err(error) = self.look_into(batch, signed, bounds, context).await {
                         *finding = Err(error);
@@ -89,6 +82,17 @@ impl Admission {
         }
         drop(looks);
         findings
+    }
+
+    /// What its paths are held against, if more than staleness is left to check.
+    pub(super) fn to_look_into(&self, batch: &Batch<'_>, signed: &Signed) -> Option<Bounds> {
+        let view = &batch.live.view;
+        let bounds = match batch.is_import() {
+            true => Bounds::of_imported(batch.guard.as_ref(), signed),
+            false => Bounds::of(&view.catalog(), signed),
+        };
+        (Rights::must_look(signed) || !bounds.are_none() || !view.unknown_creators(signed).is_empty())
+            .then_some(bounds)
     }
 
     async fn look_into(

@@ -8,7 +8,7 @@ use ogv_core::{
     Body, ClaimKind, Level, OpId, Operation, Position, PublicKey, Purpose, Result, Signed, Step, Token, fail,
 };
 
-use super::batch::{Admission, Batch};
+use super::batch::{Admission, Batch, Decoded};
 use crate::ingest::claims::{Landing, Request, is_for_home};
 use crate::ingest::packer::bad_signature;
 use crate::ingest::rights::{Context, fetch};
@@ -21,7 +21,7 @@ impl Admission {
         live: &LiveView,
         sender: PublicKey,
         saving: &mut Cow<'_, Saving>,
-        decoded: &[Result<Arc<Signed>>],
+        decoded: &[Decoded],
         token: &Token,
     ) -> Result<Option<Response>> {
         let ops = || decoded.iter().flatten().map(|signed| &signed.op);

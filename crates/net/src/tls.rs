@@ -21,6 +21,7 @@ use tokio::sync::Semaphore;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::certificates::{NODE_NAME, unusable};
+use crate::proxy::Proxy;
 use crate::tuning::HANDSHAKE;
 use crate::{Connection, Identity, Network, Pin, unavailable};
 
@@ -77,18 +78,27 @@ impl Tls {
     }
 
     async fn stream_in_turn(&self, address: &str, turns: &Semaphore) -> Result<TlsStream> {
+        drop(turns.acquire().await);
+        let proxy = if self.is_peer() { None } else { Proxy::of(address)? };
+        let socket = match proxy {
+            Some(proxy) => Ok(proxy.connect(address).await?),
+            None => TcpStream::connect(address).await,
+        };
         let connecting = async {
-            drop(turns.acquire().await);
-            let socket = prepare(TcpStream::connect(address).await?)?;
+            let socket = prepare(socket?)?;
             let _turn = turns.acquire().await;
             self.connector.connect(ServerName::try_from(NODE_NAME).expect("it is a DNS name"), socket).await
         };
         connecting.await.map(TlsStream::Client).map_err(|cause| self.explain(address, cause))
     }
 
+    fn is_peer(&self) -> bool {
+        self.connector.config().alpn_protocols == [PEER]
+    }
+
     fn explain(&self, address: &str, cause: io::Error) -> Error {
         // To a node, a stranger at a peer's address only means that the peer is not there.
-        let is_peer = self.connector.config().alpn_protocols == [PEER];
+        let is_peer = self.is_peer();
         match cause.get_ref().and_then(|inner| inner.downcast_ref()) {
             Some(rustls::Error::InvalidCertificate(_)) => {
                 let message = format!(

@@ -2,7 +2,6 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -39,7 +38,7 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
 
 /// Refuses a file that others can read, as a careless copy leaves it.
 pub fn read_secret<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    if reading(path, || Ok(path.metadata()?))?.permissions().mode() & 0o077 != 0 {
+    if ogv_net::is_open_to_others(&reading(path, || Ok(path.metadata()?))?) {
         fail!(Forbidden, "{0} holds secrets, and others can read it; run `chmod 600 {0}`", path.display());
     }
     read_toml(path)

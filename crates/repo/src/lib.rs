@@ -85,7 +85,7 @@ pub use bisect::Bisection;
 pub use blame::{Blame, BlameLine};
 pub use branch::{
     Acted, BRANCH_LABEL, BranchAt, BranchFile, BranchReport, BranchStatus, BranchSummary, Deed, Lack, MAIN,
-    ProtectionRule, Queue, QueueRound, Stuck, TestRun, TreeToTest, Verdict,
+    ProtectionRule, Queue, QueueJob, QueueRound, Stuck, TestRun, TreeToTest, Verdict,
 };
 pub use client::{Client, Embedded};
 pub use conflicts::{ConflictPage, Conflicts, Listing};

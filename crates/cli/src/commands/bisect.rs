@@ -44,7 +44,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     tester.echoes = true;
     let mut passes = async |tree| {
         tests += 1;
-        Ok(match tester.test(0, tree).await? {
+        Ok(match tester.test(Default::default(), tree).await? {
             Some(Failure { status: Some(SKIP), .. }) => None,
             failure => Some(failure.is_none()),
         })

@@ -28,7 +28,7 @@ pub async fn run(Args { name, test }: Args, cx: &Context) -> Result<()> {
     let base = Snapshot::at(&client, tested.clone()).on_branch(&name)?;
     base.branch_at().await?.require_clean("tested").await?;
     tester.echoes = true;
-    let failure = tester.test(0, TreeToTest { base, changes: Default::default() }).await?;
+    let failure = tester.test(Default::default(), TreeToTest { base, changes: Default::default() }).await?;
     let (passed, message) = (failure.is_none(), failure.map(|it| it.why).unwrap_or_default());
     let Acted { op, state, token } = client.record_test(&name, tested, &test.test, passed, &message).await?;
     cx.print(&json!({"passed": passed, "op": op, "state": state, "token": token.to_string()}), |out| {

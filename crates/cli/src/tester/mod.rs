@@ -14,7 +14,7 @@ use std::path::Path;
 use std::process::{ChildStdin, ExitStatus, Stdio};
 use std::time::Duration;
 
-use ogv_client::TreeToTest;
+use ogv_client::{QueueJob, TreeToTest};
 use ogv_core::{Code, Result, SecretKey, fail};
 use ogv_workdir::Scratch;
 use rustix::process::{self, DumpableBehavior, Pid, Resource, Rlimit, Signal};
@@ -31,6 +31,7 @@ use self::surroundings::{AllowArgs, Surroundings};
 use crate::context::Context;
 use crate::output;
 
+const SHELL: &str = "/bin/sh";
 /// So much of the end of a failed test's output is recorded.
 const TAIL_BYTES: usize = 2000;
 /// How long output is still read once the command has ended. Something that could not be killed may hold the pipe open.
@@ -41,7 +42,7 @@ const DENIED: &str = "(A test may use only some paths. `--allow-read` and `--all
 #[derive(clap::Args)]
 pub struct TestArgs {
     /// The name by which rules ask for this test
-    #[arg(long = "as", value_name = "TEST")]
+    #[arg(long = "as", value_name = "TEST", default_value = "", hide_default_value = true, required = true)]
     pub test: String,
     #[command(flatten)]
     allowed: AllowArgs,
@@ -52,9 +53,10 @@ pub struct TestArgs {
 impl TestArgs {
     /// What it finds will be signed, so its tests can read none of the keys that this command knows of.
     pub fn tester(&self, jobs: usize, signer: &SecretKey, cx: &Context) -> Result<Tester<'_>> {
-        if self.test.is_empty() || self.test.contains(char::is_control) {
-            fail!(Malformed, "{:?} cannot be the name of a test", self.test; "give one such as `--as unit`");
-        }
+        let program = match self.run.command.first() {
+            Some(program) => check_name(&self.test).map(|()| program.as_os_str())?,
+            None => SHELL.as_ref(),
+        };
         let copy = cx.home().ok().flatten().and_then(|home| home.settings.key.clone());
         let (own, inherited) = (ogv_client::Home::locate()?.key_path(), std::env::var_os("OGV_KEY"));
         let keys = [cx.key.clone(), copy, inherited.map(Into::into), Some(own)];
@@ -62,9 +64,24 @@ impl TestArgs {
             keys.into_iter().flatten().map(std::path::absolute).collect::<io::Result<_>>()?;
         // A name such as `/dev/stdin` leads elsewhere in another process.
         keys.extend(Vec::from_iter(keys.iter().flat_map(|path| path.canonicalize())));
-        let surroundings = Surroundings::new(&self.allowed, &self.run.command[0], keys, signer)?;
+        let surroundings = Surroundings::new(&self.allowed, program, keys, signer)?;
         Tester::new(&self.run, jobs, Some(surroundings))
     }
+}
+
+pub fn check_name(test: &str) -> Result<()> {
+    if test.is_empty() || test.contains(char::is_control) {
+        fail!(Malformed, "{test:?} cannot be the name of a test"; "give one such as `unit`");
+    }
+    Ok(())
+}
+
+/// What a queue says of one run.
+#[derive(Default)]
+pub struct Asked<'a> {
+    pub job: QueueJob,
+    /// For a shell, in place of the program and its arguments.
+    pub script: Option<&'a str>,
 }
 
 #[derive(clap::Args)]
@@ -114,7 +131,7 @@ fn at_our_end(script: &str, argument: impl AsRef<OsStr>) -> io::Result<ChildStdi
 
 /// A shell that runs `script` once its standard input is closed.
 pub fn on_closing(script: &str, argument: impl AsRef<OsStr>) -> io::Result<std::process::Child> {
-    let mut shell = std::process::Command::new("/bin/sh");
+    let mut shell = std::process::Command::new(SHELL);
     shell.args(["-c", &format!("trap '' TERM; read _; {script}"), "sh"]).arg(argument).env_clear();
     shell.process_group(0).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
     shell.spawn()
@@ -150,6 +167,26 @@ fn keeper_for(job: usize, root: &Path, own: &Path) -> Command {
     keeper
 }
 
+/// Tells a queue's test what its tree is made of.
+fn tell(keeper: &mut Command, job: &QueueJob, tree: &TreeToTest, own: &Path) -> io::Result<()> {
+    if job.test.is_empty() {
+        return Ok(());
+    }
+    keeper.env("OGV_TEST", &job.test).env("OGV_BASE", tree.base.token().to_string());
+    let mut list = |variable, file, names: Vec<&[u8]>| {
+        keeper.env(variable, own.join(file));
+        std::fs::write(
+            own.join(file),
+            names.iter().flat_map(|name| [name, &b"\0"[..]]).collect::<Vec<_>>().concat(),
+        )
+    };
+    list("OGV_BRANCHES", "branches", job.branches.iter().map(String::as_bytes).collect())?;
+    if !job.branches.is_empty() {
+        list("OGV_CHANGED", "changed", tree.changes.keys().map(|path| path.as_bytes()).collect())?;
+    }
+    Ok(())
+}
+
 impl Drop for Tester<'_> {
     /// As [`SWEEP`], it empties nothing that a test has left mounted.
     fn drop(&mut self) {
@@ -174,8 +211,8 @@ impl<'a> Tester<'a> {
     }
 
     /// Why the tree fails, if it does.
-    pub async fn test(&self, job: usize, mut tree: TreeToTest) -> Result<Option<Failure>> {
-        let mut scratch = self.scratches[job].lock().await;
+    pub async fn test(&self, asked: Asked<'_>, mut tree: TreeToTest) -> Result<Option<Failure>> {
+        let mut scratch = self.scratches[asked.job.number].lock().await;
         match scratch.fill(&tree).await {
             // If main can be written, a branch has a file that this disk cannot hold.
             Err(error) if error.code == Code::Io && !tree.changes.is_empty() => {
@@ -194,22 +231,32 @@ impl<'a> Tester<'a> {
                 for (path, why) in left_out {
                     output::warn(&format!("the test runs without {path:?}: {why}"));
                 }
-                self.run(job, scratch.root()).await
+                self.run(&asked, &tree, scratch.root()).await
             }
         }
     }
 
     /// Each run has a directory for its home and its temporary files, so that it leaves nothing for the next.
-    async fn run(&self, job: usize, root: &Path) -> Result<Option<Failure>> {
+    async fn run(&self, asked: &Asked<'_>, tree: &TreeToTest, root: &Path) -> Result<Option<Failure>> {
         let own = TempDir::with_prefix_in("run-", self.directory.path())?.keep();
         let mut sweeper = on_closing(SWEEP, &own)?;
-        let outcome = self.run_with(job, root, &own).await;
+        let outcome = self.run_with(asked, tree, root, &own).await;
         tokio::task::spawn_blocking(move || sweeper.wait()).await.map_err(io::Error::from)??;
         outcome
     }
 
-    async fn run_with(&self, job: usize, root: &Path, own: &Path) -> Result<Option<Failure>> {
-        let (RunArgs { command, time_limit }, mut keeper) = (self.args, keeper_for(job, root, own));
+    async fn run_with(
+        &self,
+        asked: &Asked<'_>,
+        tree: &TreeToTest,
+        root: &Path,
+        own: &Path,
+    ) -> Result<Option<Failure>> {
+        let (RunArgs { command, time_limit }, mut keeper) =
+            (self.args, keeper_for(asked.job.number, root, own));
+        let command =
+            asked.script.map_or_else(|| command.clone(), |it| [SHELL, "-c", it].map(Into::into).into());
+        tell(&mut keeper, &asked.job, tree, own)?;
         let reach = self.surroundings.as_ref().map(|it| it.prepare(own, root, &mut keeper)).transpose()?;
         let order = Order { command: command.clone(), reach, open_files: self.open_files };
         let (output, input) = io::pipe()?;

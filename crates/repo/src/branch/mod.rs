@@ -45,7 +45,7 @@ use lens::Overlay;
 use ogv_core::Result;
 use ogv_core::branch::check_name;
 pub use protect::ProtectionRule;
-pub use queue::{Queue, QueueRound, TreeToTest};
+pub use queue::{Queue, QueueJob, QueueRound, TreeToTest};
 pub use report::{BranchFile, BranchReport, BranchStatus, BranchSummary, Lack, TestRun, Verdict};
 pub use stuck::Stuck;
 pub(crate) use too_late::Covered;

@@ -1,4 +1,4 @@
-//! Which branches a round of the queue takes: those that lack only its test, and that fit main in turn.
+//! Which branches a round of the queue takes: those that lack only its tests, and that fit main in turn.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

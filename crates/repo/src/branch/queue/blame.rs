@@ -6,7 +6,7 @@ use futures::TryStreamExt;
 use ogv_core::{RepoPath, Result, Token};
 use tokio::time::Instant;
 
-use super::{Queue, TreeToTest};
+use super::{Failure, Queue, QueueJob, TreeToTest, first_failure};
 use crate::Snapshot;
 
 /// How the message of such a failure starts. Any queue knows by this that the branch is to be tested again.
@@ -18,36 +18,38 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 
 /// The last failure of main by itself.
 pub(super) struct MainFailed {
+    test: String,
     at: Token,
     when: Instant,
     pause: Duration,
 }
 
 impl Queue {
-    /// Tests main by itself, unless it has just failed and not changed since.
+    /// Tests main by itself, unless it has just failed one of these tests and not changed since.
     pub(super) async fn main_passes<F>(
         &mut self,
         main: &Snapshot,
-        test: impl Fn(usize, TreeToTest) -> F,
+        tests: Vec<String>,
+        run: &impl Fn(QueueJob, TreeToTest) -> F,
     ) -> Result<bool>
     where
         F: Future<Output = Result<Option<String>>>,
     {
         if let Some(failed) = &self.main_failed
+            && tests.contains(&failed.test)
             && failed.when.elapsed() < failed.pause
             && Box::pin(main.changed(failed.at.clone(), RepoPath::default())).try_next().await?.is_none()
         {
             return Ok(false);
         }
-        let passes = test(0, TreeToTest { base: main.clone(), changes: Default::default() }).await?.is_none();
-        if passes {
+        let tree = TreeToTest { base: main.clone(), changes: Default::default() };
+        let Some(Failure { test, .. }) = first_failure(QueueJob::default(), tests, tree, run).await? else {
             self.forgive();
-        } else {
-            let pause =
-                self.main_failed.as_ref().map_or(SHORTEST_PAUSE, |it| LONGEST_PAUSE.min(2 * it.pause));
-            self.main_failed = Some(MainFailed { at: main.token(), when: Instant::now(), pause });
-        }
-        Ok(passes)
+            return Ok(true);
+        };
+        let pause = self.main_failed.as_ref().map_or(SHORTEST_PAUSE, |it| LONGEST_PAUSE.min(2 * it.pause));
+        self.main_failed = Some(MainFailed { test, at: main.token(), when: Instant::now(), pause });
+        Ok(false)
     }
 
     pub(super) fn awaits_main(&self) -> bool {

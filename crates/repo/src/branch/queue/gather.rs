@@ -50,12 +50,12 @@ impl Queue {
         Ok(batch)
     }
 
-    /// Those of the rules that ask for its test within its scopes. It fails if one would not take this key's word.
+    /// Those of the rules that ask for its tests within its scopes. It fails if one would not take this key's word.
     async fn paths_tested(&self, rules: &[Protect]) -> Result<BTreeSet<RepoPath>> {
         let own = self.client.signer().author;
         let (authors, mut paths) = (self.client.authors([own]).await?, BTreeSet::new());
-        let (grant, test) = (&authors.get(own).grant, &self.test);
-        for rule in rules.iter().filter(|rule| rule.tests.contains(test)) {
+        let grant = &authors.get(own).grant;
+        for rule in rules.iter().filter(|rule| self.tests.iter().any(|test| rule.tests.contains(test))) {
             let Some(path) = rule.met_by(&self.scopes).map(scope_in_words) else { continue };
             if !grant.admin && !rule.testers.contains(&grant.key) {
                 fail!(
@@ -92,14 +92,18 @@ impl Queue {
         names
     }
 
-    /// Sets it aside if the last word on its test is a failure that is not forgiven, and nobody has approved it since.
+    /// Sets it aside if the last word on one of its tests is a failure that is not forgiven, and nobody has approved it since.
     pub(super) fn failure(&self, open: &OpenBranch, rules: &[Protect]) -> Option<Aside> {
+        self.tests.iter().find_map(|test| self.failure_of(test, open, rules))
+    }
+
+    fn failure_of(&self, test: &str, open: &OpenBranch, rules: &[Protect]) -> Option<Aside> {
         let own = self.client.signer().key.public();
-        let mut tests = open.tests.iter().filter(|it| it.what.name == self.test);
+        let mut tests = open.tests.iter().filter(|it| it.what.name == test);
         let last =
             tests.rfind(|it| it.by.key == own || rules.iter().any(|rule| rule.takes_tests_of(&it.by)))?;
         let is_retried = open.verdicts().any(|it| it.what.approves && it.number > last.number);
-        let why = Need::FailedTest { name: self.test.clone(), why: last.message.clone() };
+        let why = Need::FailedTest { name: test.into(), why: last.message.clone() };
         (!last.what.passed && !is_retried && !self.forgiven.contains(&last.op)).then(|| Aside {
             failed_with_main: last.message.starts_with(MAIN_FAILS).then_some(last.op),
             ..Aside::new(version_of(open), Some(why.to_string()))
@@ -146,7 +150,9 @@ impl Queue {
             rule,
             paths,
         }));
-        let mut needs = Vec::from_iter(asked.iter().flat_map(|it| it.needs(open, |name| name == self.test)));
+        let mut needs = Vec::from_iter(
+            asked.iter().flat_map(|it| it.needs(open, |name| self.tests.iter().any(|it| it == name))),
+        );
         needs.extend(open.rights_needed(&laid.paths_by_author(at.branch(), base, |it| at.saved_at(it))));
         needs.extend(laid.move_refused(base, met.iter().map(|rule| rule.as_ref())));
         if let Some(why) =

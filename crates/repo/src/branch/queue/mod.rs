@@ -15,7 +15,7 @@ use ogv_core::{Basis, Body, Code, Hash, OpId, RepoPath, Result};
 use ogv_edit::Outgoing;
 
 pub use self::batch::TreeToTest;
-use self::batch::{Aside, Batch};
+use self::batch::{Aside, Batch, Member};
 use super::acts::number_of;
 use crate::{Client, Snapshot};
 
@@ -33,13 +33,33 @@ pub struct QueueRound {
     pub merged: Option<(OpId, Vec<String>)>,
     /// The branch that was found at fault, and why. It waits until it changes, or is approved again.
     pub failed: Option<(String, String)>,
+    /// The test that it has failed.
+    pub failed_test: Option<String>,
 }
 
-/// Merges the approved branches that change some paths, once they pass a test together.
+/// One run of a test, in a round of a [`Queue`].
+#[derive(Clone, Debug, Default)]
+pub struct QueueJob {
+    /// Counted from 0. No two runs have the same number at the same time.
+    pub number: usize,
+    /// The name of the test.
+    pub test: String,
+    /// The branches that its tree has. With none, main is tested by itself.
+    pub branches: Vec<String>,
+}
+
+/// The first test that a tree has failed.
+struct Failure {
+    test: String,
+    why: String,
+}
+
+/// Merges the approved branches that change some paths, once they pass its tests together.
 pub struct Queue {
     client: Client,
     scopes: Vec<RepoPath>,
-    test: String,
+    /// The names by which rules know its tests, in the order in which they run.
+    pub tests: Vec<String>,
     /// How many trees it tests at once.
     pub jobs: usize,
     /// It takes only the branches whose names start with this.
@@ -60,13 +80,13 @@ pub struct Queue {
 }
 
 impl Queue {
-    /// For the branches that change anything within `scopes`. Rules know its test by the name `test`.
+    /// For the branches that change anything within `scopes`. `test` is the first of its [tests](Self::tests).
     pub fn new(client: &Client, scopes: Vec<RepoPath>, test: &str) -> Self {
         let (prefix, suspects, missed, aside, rules) = Default::default();
         Self {
             client: client.live().on_main(),
             scopes,
-            test: test.into(),
+            tests: vec![test.into()],
             jobs: 1,
             prefix,
             suspects,
@@ -86,24 +106,31 @@ impl Queue {
 
     /// Tests some prefixes of the ready branches at once, and merges the longest that passes.
     ///
-    /// `test` is given the number of a job and a tree, and says why that fails, if it does. Its own errors blame no branch.
-    pub async fn round<F>(&mut self, test: impl Fn(usize, TreeToTest) -> F) -> Result<QueueRound>
+    /// `test` is given a job and a tree, and says why that fails, if it does. Its own errors blame no branch.
+    pub async fn round<F>(&mut self, test: impl Fn(QueueJob, TreeToTest) -> F) -> Result<QueueRound>
     where
         F: Future<Output = Result<Option<String>>>,
     {
         let mut batch = Box::pin(self.gather()).await?;
         let (is_idle, is_suspect) = (batch.members.is_empty() && !batch.is_suspect, batch.is_suspect);
-        if is_idle && self.awaits_main() && Box::pin(self.main_passes(&batch.main, &test)).await? {
+        if is_idle
+            && self.awaits_main()
+            && Box::pin(self.main_passes(&batch.main, self.tests.clone(), &test)).await?
+        {
             return Ok(QueueRound::default());
         }
         let ends = ends(batch.members.len(), self.jobs.max(1), is_suspect);
-        let tests = Vec::from_iter(ends.iter().enumerate().map(|(job, &end)| test(job, batch.tree(end))));
+        let tests = Vec::from_iter(ends.iter().enumerate().map(|(number, &end)| {
+            let branches = batch.members[..end].iter().map(|it| it.name().into()).collect();
+            let job = QueueJob { number, branches, ..QueueJob::default() };
+            first_failure(job, self.tests_of(&batch, end), batch.tree(end), &test)
+        }));
         let mut outcomes = Vec::from_iter(ends.into_iter().zip(try_join_all(tests).await?));
         if outcomes.iter().all(|(_, why)| why.is_some())
-            && let Some((1, Some(why))) = outcomes.first_mut()
-            && !Box::pin(self.main_passes(&batch.main, &test)).await?
+            && let Some((1, Some(failure))) = outcomes.first_mut()
+            && !Box::pin(self.main_passes(&batch.main, vec![failure.test.clone()], &test)).await?
         {
-            why.insert_str(0, blame::MAIN_FAILS);
+            failure.why.insert_str(0, blame::MAIN_FAILS);
         }
         if !outcomes.is_empty() {
             let now = Snapshot::at(&self.client, self.client.latest().await?);
@@ -128,20 +155,39 @@ impl Queue {
             self.suspects = suspects;
             self.forgive();
         }
-        if let Some((end, Some(why))) = failure.filter(|(end, _)| *end == passed + 1) {
+        if let Some((end, Some(failure))) = failure.filter(|(end, _)| *end == passed + 1) {
             // If this is not saved, the branch is only tested again.
-            match Box::pin(self.save_failure(&batch, end, &why)).await {
+            match Box::pin(self.save_failure(&batch, end, &failure)).await {
                 Err(error) if round.merged.is_none() => return Err(error),
-                saved => round.failed = saved.ok().map(|_| (members[passed].name().into(), why)),
+                Err(_) => {}
+                Ok(()) => {
+                    round.failed = Some((members[passed].name().into(), failure.why));
+                    round.failed_test = Some(failure.test);
+                }
             }
             self.suspects.clear();
         }
         Ok(round)
     }
 
-    async fn save_failure(&self, batch: &Batch, count: usize, why: &str) -> Result<()> {
+    /// Those that rules ask of the first `count` branches, and those that no rule names. A branch of which none is
+    /// asked gets them all.
+    fn tests_of(&self, batch: &Batch, count: usize) -> Vec<String> {
+        let asks =
+            |member: &Member, test: &String| member.asked.iter().any(|it| it.rule.tests.contains(test));
+        let is_for = |member: &Member, test: &String| {
+            asks(member, test) || !self.tests.iter().any(|it| asks(member, it))
+        };
+        let is_run = |test: &&String| {
+            batch.members[..count].iter().any(|member| is_for(member, test))
+                || self.rules.iter().all(|rule| !rule.tests.contains(test))
+        };
+        self.tests.iter().filter(is_run).cloned().collect()
+    }
+
+    async fn save_failure(&self, batch: &Batch, count: usize, failure: &Failure) -> Result<()> {
         loop {
-            let word = self.sign_test(batch, count, Some(why))?;
+            let word = self.sign_test(batch, count, &failure.test, Some(&failure.why))?;
             match self.client.submit(vec![word.submission()]).await {
                 Err(refusal) if self.client.is_renewed(word.signed.op.author, &refusal).await => {}
                 saved => return saved.map(drop),
@@ -150,15 +196,11 @@ impl Queue {
     }
 
     /// Says how the first `count` branches have fared together.
-    fn sign_test(&self, batch: &Batch, count: usize, failure: Option<&str>) -> Result<Outgoing> {
+    fn sign_test(&self, batch: &Batch, count: usize, name: &str, failure: Option<&str>) -> Result<Outgoing> {
         let (states, last) =
             (batch.members[..count].iter().map(|it| it.state).collect(), &batch.members[count - 1]);
-        let test = Test {
-            name: self.test.clone(),
-            states,
-            cut: batch.main.token().packs,
-            passed: failure.is_none(),
-        };
+        let test =
+            Test { name: name.into(), states, cut: batch.main.token().packs, passed: failure.is_none() };
         let (act, about) = (Act::Test(test), self.client.about(failure.unwrap_or_default()));
         let branch =
             Branch { name: last.name().into(), number: number_of(&act, last.number, about.stamp), act };
@@ -167,7 +209,9 @@ impl Queue {
 
     /// Gives the change, if that has landed.
     async fn merge(&mut self, batch: &Batch, count: usize) -> Result<Option<OpId>> {
-        let (members, test) = (&batch.members[..count], self.sign_test(batch, count, None)?);
+        let (members, names) = (&batch.members[..count], self.tests_of(batch, count));
+        let tests =
+            names.iter().map(|it| self.sign_test(batch, count, it, None)).collect::<Result<Vec<_>>>()?;
         let read = Basis { cut: batch.main.token().packs, paths: batch.tested.iter().cloned().collect() };
         let message = match members {
             [only] => only.share.title.clone(),
@@ -178,10 +222,11 @@ impl Queue {
         };
         let shares = members.iter().map(|it| it.share.clone()).collect();
         let merging = async {
-            let mut sealed = self.client.seal_merge(shares, vec![test.signed.id], read, &message)?;
+            let ids = tests.iter().map(|it| it.signed.id).collect();
+            let mut sealed = self.client.seal_merge(shares, ids, read, &message)?;
             match &mut sealed.stages[..] {
-                [first, _, ..] => first.push(test),
-                _ => sealed.stages.insert(0, vec![test]),
+                [first, _, ..] => first.extend(tests),
+                _ => sealed.stages.insert(0, tests),
             }
             self.client.deliver_first(&sealed.into()).await
         };
@@ -206,6 +251,24 @@ impl Queue {
         }
         Ok(None)
     }
+}
+
+/// Runs these tests in turn.
+async fn first_failure<F>(
+    job: QueueJob,
+    tests: Vec<String>,
+    tree: TreeToTest,
+    run: &impl Fn(QueueJob, TreeToTest) -> F,
+) -> Result<Option<Failure>>
+where
+    F: Future<Output = Result<Option<String>>>,
+{
+    for test in tests {
+        if let Some(why) = run(QueueJob { test: test.clone(), ..job.clone() }, tree.clone()).await? {
+            return Ok(Some(Failure { test, why }));
+        }
+    }
+    Ok(None)
 }
 
 /// The lengths of the prefixes to test, ascending. All of a suspect batch is known to fail, which saves a test.

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use rustc_hash::FxBuildHasher;
@@ -14,7 +13,7 @@ use crate::storage::FileIx;
 use crate::timeline::Tick;
 
 /// What an entry of the cache takes besides its value.
-const OVERHEAD: usize = 96;
+pub const OVERHEAD: usize = 96;
 
 /// A file, up to some link of its chains.
 pub struct Loaded {
@@ -24,9 +23,16 @@ pub struct Loaded {
     pub content: Imaged,
     /// Since the index of conflicts last took them.
     pub changes: Changes,
+    /// Its [state](Loaded::state) when it was last weighed.
+    pub weighed: Option<(u64, u64, bool)>,
 }
 
 impl Loaded {
+    /// The last link that it has of each chain, and whether its names are a track.
+    pub fn state(&self) -> (u64, u64, bool) {
+        (self.names.through(), self.content.progress.through, self.names.track().is_some())
+    }
+
     pub fn weight(&self) -> u64 {
         let names = self.names.weight() + self.earlier_names.as_ref().map_or(0, |it| it.weight());
         (size_of::<Self>() + names + self.content.image.weight()) as u64
@@ -38,12 +44,6 @@ impl Loaded {
             self.names.track().filter(|it| it.progress.tick > tick || it.progress.through == chain.tail);
         self.earlier_names.as_ref().and_then(|it| it.past(tick)).or(now).cloned()
     }
-}
-
-#[derive(Clone, Default)]
-pub struct Cached {
-    pub loaded: Arc<Mutex<Option<Loaded>>>,
-    pub weight: u64,
 }
 
 /// A file's content track, which may be behind its image.
@@ -112,25 +112,16 @@ impl Tracked {
 #[derive(Clone)]
 pub struct ByWeight;
 
-impl Weighter<FileIx, Cached> for ByWeight {
-    fn weight(&self, _: &FileIx, cached: &Cached) -> u64 {
-        cached.weight + OVERHEAD as u64
-    }
-}
-
 impl Weighter<FileIx, Tracked> for ByWeight {
     fn weight(&self, _: &FileIx, tracked: &Tracked) -> u64 {
         tracked.weight
     }
 }
 
-pub type ByFile<T> = Cache<FileIx, T, ByWeight, FxBuildHasher>;
+pub type Tracks = Cache<FileIx, Tracked, ByWeight, FxBuildHasher>;
 
 /// No value that weighs more than `bytes` divided by `shards` is kept.
-pub fn new_cache<T: Clone>(bytes: u64, shards: usize) -> ByFile<T>
-where
-    ByWeight: Weighter<FileIx, T>,
-{
+pub fn new_tracks(bytes: u64, shards: usize) -> Tracks {
     let mut options = OptionsBuilder::new();
     options.shards(shards).weight_capacity(bytes).estimated_items_capacity((bytes / 16_384).max(64) as usize);
     Cache::with_options(

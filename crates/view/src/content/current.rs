@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use ogv_core::{Result, TrackKind};
 
-use super::cache::{Cached, Loaded, Tracked};
+use super::cache::{Loaded, Tracked};
+use super::images::Cached;
 use super::versions::PATCHES_PER_VERSION;
 use super::{Contents, Effort, HEAVY_TRACK, VERSIONS_SHARE};
 use crate::chain::{Begun, Chain, Link, Naming, Progress, Reduced, Refused};
@@ -34,6 +35,7 @@ impl Contents {
             Some(old) => (self.links_after(old, file)?, 0),
             None => {
                 let Some((new, links, replayed)) = self.read_in(ix, file, effort)? else { return Ok(None) };
+                new.names.track().inspect(|it| self.namespace.tracks.lend(it));
                 *loaded = Some(new);
                 (links, replayed)
             }
@@ -51,7 +53,7 @@ impl Contents {
     /// Whether a file is likely to be put out of memory. After a restart none is, and the disk has enough to do.
     fn may_leave(&self, loaded: &Loaded) -> bool {
         self.images.weight() > self.images.capacity() / 4 * 3
-            || loaded.weight() > self.images.shard_capacity() / 4
+            || loaded.weight() > self.images.most_for_one() / 4
     }
 
     fn links_after(&self, loaded: &Loaded, file: &File) -> Result<Vec<Link>> {
@@ -62,7 +64,8 @@ impl Contents {
     /// Also gives the links that its content lacks, and how many links the stash would have saved.
     fn read_in(&self, ix: FileIx, file: &File, effort: Effort) -> Result<Option<(Loaded, Vec<Link>, usize)>> {
         let (names, content) = (file.track(ix, TrackKind::Name), file.track(ix, TrackKind::Content));
-        let new = |names, content| Loaded { names, earlier_names: None, content, changes: None };
+        let new =
+            |names, content| Loaded { names, earlier_names: None, content, changes: None, weighed: None };
         if let Some((names, content)) = self.chains.unstash((names, &file.names), (content, &file.content)) {
             let loaded = new(names, content);
             let links = self.links_after(&loaded, file)?;
@@ -98,7 +101,12 @@ impl Contents {
     /// The track of the names that `loaded` has.
     pub(super) fn name_track(&self, loaded: &mut Loaded, file: &File) -> Result<Arc<Reduced>> {
         let id = file.track(loaded.content.progress.id.ix, TrackKind::Name);
-        self.chains.name_track(id, &file.names, &mut loaded.names).cloned()
+        let is_new = loaded.names.track().is_none();
+        let track = self.chains.name_track(id, &file.names, &mut loaded.names)?.clone();
+        if is_new {
+            self.namespace.tracks.lend(&track);
+        }
+        Ok(track)
     }
 
     pub(super) fn checkpoint_is_due(&self, Loaded { names, content, .. }: &Loaded) -> bool {
@@ -108,7 +116,7 @@ impl Contents {
 
     /// After an error, `loaded` must be thrown away.
     pub(super) fn move_names_on(&self, loaded: &mut Loaded, file: &File) -> Result<()> {
-        let Loaded { names, earlier_names, changes, content } = loaded;
+        let Loaded { names, earlier_names, changes, content, .. } = loaded;
         let id = file.track(content.progress.id.ix, TrackKind::Name);
         let all = self.chains.links_between(id, names.through(), file.names.tail, None)?;
         let mut links = &all[..];
@@ -117,7 +125,6 @@ impl Contents {
             *through = links.first().map_or(last.offset, |next| next.previous);
         }
         if links.is_empty() {
-            names.track().inspect(|it| self.namespace.tracks.lend(it));
             return Ok(());
         }
         let names = self.chains.name_track(id, &file.names, names)?;
@@ -125,7 +132,7 @@ impl Contents {
             if names.progress.patches >= PATCHES_PER_VERSION || earlier_names.is_some() {
                 let earlier = earlier_names.get_or_insert_default();
                 if earlier.is_due(names) || earlier.has_lost_count(names) {
-                    earlier.keep(names.clone(), (self.images.shard_capacity() / VERSIONS_SHARE) as usize);
+                    earlier.keep(names.clone(), (self.images.most_for_one() / VERSIONS_SHARE) as usize);
                 }
             }
             self.chains.add(Arc::make_mut(names), links, None, None, changes)?;
@@ -224,10 +231,13 @@ impl Contents {
         self.tracks.insert(ix, tracked.weighed(&self.files.get(ix), self.most_track_bytes()));
     }
 
-    pub(super) fn reweigh(&self, ix: FileIx, cached: &Cached, loaded: &Loaded) {
-        let weight = loaded.weight();
-        if weight.abs_diff(cached.weight) > cached.weight / 8 {
-            self.images.replace(ix, Cached { loaded: cached.loaded.clone(), weight }, true).ok();
+    pub(super) fn reweigh(&self, ix: FileIx, cached: &Cached, loaded: &mut Loaded) {
+        let state = Some(loaded.state());
+        if std::mem::replace(&mut loaded.weighed, state) != state
+            && let weight = loaded.weight()
+            && weight.abs_diff(cached.weight) > cached.weight / 8
+        {
+            self.images.reweigh(ix, cached, weight);
         }
     }
 
@@ -235,15 +245,16 @@ impl Contents {
     pub fn keep_up(&self, ix: FileIx) -> Result<()> {
         let cached = self.cached(ix, Effort::Full);
         let mut loaded = cached.loaded.lock();
-        self.catch_up(&mut loaded, ix, &self.files.get(ix), Effort::Full)?
-            .inspect(|current| self.reweigh(ix, &cached, current));
+        if let Some(current) = self.catch_up(&mut loaded, ix, &self.files.get(ix), Effort::Full)? {
+            self.reweigh(ix, &cached, current);
+        }
         drop(loaded);
         self.checkpoint(ix)
     }
 
     /// Saves a checkpoint of a file in memory, if one is due: of its track if that is up to date, and else of its image.
     pub fn checkpoint(&self, ix: FileIx) -> Result<()> {
-        let Some(cached) = self.images.peek(&ix) else { return Ok(()) };
+        let Some(cached) = self.images.peek(ix) else { return Ok(()) };
         let mut guard = cached.loaded.lock();
         let Some(loaded) = guard.as_mut() else { return Ok(()) };
         let (chains, file) = (&self.chains, self.files.get(ix));

@@ -4,6 +4,7 @@
 
 mod cache;
 mod current;
+mod images;
 mod loads;
 mod versions;
 
@@ -11,7 +12,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cache::{ByFile, Cached, Loaded, Tracked};
+use cache::{Loaded, Tracked, Tracks};
+use images::{Cached, Images};
 pub use loads::is_much;
 use loads::{Load, Loads, is_large};
 use ogv_core::{Result, TrackKind};
@@ -36,9 +38,10 @@ const TRACKS_SHARE: u64 = 4;
 const HEAVY_TRACK: usize = 64 << 10;
 /// Each kind of one file's earlier versions may take this part of what its track leaves of its shard of the cache.
 const VERSIONS_SHARE: u64 = 4;
-const LEAST_IMAGE_SHARDS: usize = 8;
-/// A cache has a lock for each so many bytes. One file must fit in them, with its track's earlier versions.
-const IMAGE_SHARD_BYTES: u64 = 64 << 20;
+/// One image may take this part of their memory, or less if that still leaves it so many bytes.
+const IMAGE_SHARE: usize = 8;
+const IMAGE_BYTES: u64 = 64 << 20;
+/// The tracks have a lock for each so many bytes. One must fit in them, with its earlier versions.
 const TRACK_SHARD_BYTES: u64 = 192 << 20;
 
 /// How much work a read may do on the caller's thread.
@@ -101,8 +104,8 @@ pub struct Contents {
     timeline: Arc<Timeline>,
     chains: Arc<Chains>,
     namespace: Arc<Namespace>,
-    images: ByFile<Cached>,
-    tracks: ByFile<Tracked>,
+    images: Images,
+    tracks: Tracks,
     /// The files whose content has needed its track since the index of conflicts last asked. A file may leave the
     /// cache before then, and come back from a stash or a checkpoint that does not show it.
     contested: Mutex<FxHashSet<FileIx>>,
@@ -118,13 +121,9 @@ impl Contents {
         namespace: Arc<Namespace>,
         bytes: u64,
     ) -> Self {
-        let (images, tracks) = (
-            cache::new_cache(
-                bytes - bytes / TRACKS_SHARE,
-                shards(bytes - bytes / TRACKS_SHARE, IMAGE_SHARD_BYTES).max(LEAST_IMAGE_SHARDS),
-            ),
-            cache::new_cache(bytes / TRACKS_SHARE, shards(bytes / TRACKS_SHARE, TRACK_SHARD_BYTES)),
-        );
+        let (for_images, for_tracks) = (bytes - bytes / TRACKS_SHARE, bytes / TRACKS_SHARE);
+        let images = Images::new(for_images, shards(for_images, IMAGE_BYTES).max(IMAGE_SHARE) as u64);
+        let tracks = cache::new_tracks(for_tracks, shards(for_tracks, TRACK_SHARD_BYTES));
         Self {
             files,
             timeline,
@@ -161,7 +160,7 @@ impl Contents {
     }
 
     pub fn is_loaded(&self, ix: FileIx) -> bool {
-        self.images.peek(&ix).is_some_and(|cached| cached.weight > 0)
+        self.images.is_loaded(ix)
     }
 
     pub fn has_track(&self, ix: FileIx) -> bool {
@@ -169,17 +168,16 @@ impl Contents {
     }
 
     pub fn forget(&self, ix: FileIx) {
-        self.images.remove(&ix);
+        self.images.remove(ix);
         self.tracks.remove(&ix);
         self.chains.drop_stashed(ix);
     }
 
     fn cached(&self, ix: FileIx, effort: Effort) -> Cached {
         if effort == Effort::Sweep {
-            return self.images.peek(&ix).unwrap_or_default();
+            return self.images.peek(ix).unwrap_or_default();
         }
-        let Ok(cached) = self.images.get_or_insert_with(&ix, || Ok::<_, Infallible>(Cached::default()));
-        cached
+        self.images.get_or_add(ix)
     }
 
     /// A file, and the cut that it has all its links in.
@@ -224,7 +222,7 @@ impl Contents {
         effort: Effort,
         ask: impl FnOnce(ImageState) -> Result<Option<T>>,
     ) -> Result<Option<Looked<'_, T>>> {
-        if effort == Effort::Quick && is_large(&self.files.get(ix)) && !self.is_loaded(ix) {
+        if effort == Effort::Quick && !self.is_loaded(ix) && is_large(&self.files.get(ix)) {
             return Ok(None);
         }
         let cached = self.cached(ix, effort);
@@ -405,7 +403,7 @@ impl Contents {
     /// A busy file's content track as it was a little before this tick, if that is in memory.
     pub fn version_until(&self, ix: FileIx, tick: Tick) -> Option<Arc<Reduced>> {
         // A track is out of the cache while it takes patches.
-        let cached = self.images.peek(&ix)?;
+        let cached = self.images.peek(ix)?;
         let _locked = cached.loaded.lock();
         self.tracks.peek(&ix)?.earlier.until(tick).cloned()
     }

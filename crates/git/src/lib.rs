@@ -11,7 +11,7 @@ mod remote;
 mod source;
 
 pub use checkout::{Checkout, is_working_tree, rule_files};
-pub use export::{Export, Exported, Mirror, Tagging, Tags, export};
+pub use export::{Branches, Branching, Export, Exported, Mirror, Tagging, Tags, export};
 pub use gix::ObjectId;
 pub use import::{Import, Imported, import};
 pub use push::{Local, Push, Pushed, Pusher, Refusal, Rejection};

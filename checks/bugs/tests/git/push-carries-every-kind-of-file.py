@@ -5,8 +5,22 @@ import random
 
 from pushing import *
 
-ODD = ["with space", 'quo"te', "new\nline", "-dash", "é/ü", "tab\t", "back\\slash", ":colon", "st*r", os.fsdecode(b"latin\xe9")]
-ada, noise = start({"src/a": numbers(20), "src/b": "b\n" * 9, "run": "run\n", "gone": "gone\n", "d/e": "e\n"}), random.Random(1)
+ODD = [
+    "with space",
+    'quo"te',
+    "new\nline",
+    "-dash",
+    "é/ü",
+    "tab\t",
+    "back\\slash",
+    ":colon",
+    "st*r",
+    os.fsdecode(b"latin\xe9"),
+]
+ada, noise = (
+    start({"src/a": numbers(20), "src/b": "b\n" * 9, "run": "run\n", "gone": "gone\n", "d/e": "e\n"}),
+    random.Random(1),
+)
 bob, eve = Clone("bob"), Clone("eve")
 
 
@@ -20,15 +34,31 @@ def arrives(files, *commands):
 
 arrives(
     {name: f"{at}\n" for at, name in enumerate(ODD)}
-    | {"empty": "", "crlf": "a\r\nb", "small": b"\0\1\2", "large": noise.randbytes(9 << 20), "long": numbers(700_000)},
+    | {
+        "empty": "",
+        "crlf": "a\r\nb",
+        "small": b"\0\1\2",
+        "large": noise.randbytes(9 << 20),
+        "long": numbers(700_000),
+    },
     "chmod +x run && ln -s src/a link && ln -s nowhere loose && rm gone",
 )
 arrives(
     {name: "changed\n" for name in ODD}
-    | {"empty": "full\n", "crlf": "", "small": "text now\n", "large": noise.randbytes(9 << 20), "long": numbers(700_001)},
+    | {
+        "empty": "full\n",
+        "crlf": "",
+        "small": "text now\n",
+        "large": noise.randbytes(9 << 20),
+        "long": numbers(700_001),
+    },
     "ln -sfn run link && rm loose && echo file > loose && mv run start && chmod -x start",
 )
-arrives({}, "mv src lib && echo more >> lib/a && mv large big && rm long", "rm -r d && echo d > d && rm empty && ln -s d empty")
+arrives(
+    {},
+    "mv src lib && echo more >> lib/a && mv large big && rm long",
+    "rm -r d && echo d > d && rm empty && ln -s d empty",
+)
 arrives({"d/e/f": "f\n"}, "rm d big", "mv lib/b lib/c && chmod +x lib/c && mv new?line moved")
 
 # A file follows its directory's move, and an edit its file's.

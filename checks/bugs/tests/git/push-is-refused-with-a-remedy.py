@@ -3,7 +3,9 @@ Right: each is refused with its hint, and leaves main and the branches as they w
 
 from pushing import *
 
-ada = start({"f": numbers(9), ".gitattributes": "*.txt text\n", "dos.txt": "a\r\n", "NEWS": "a\nb\n", "safe/x": "x\n"})
+ada = start(
+    {"f": numbers(9), ".gitattributes": "*.txt text\n", "dos.txt": "a\r\n", "NEWS": "a\nb\n", "safe/x": "x\n"}
+)
 ada.land(ogv.create(".ogvrules", "NEWS=all\n"), message="Rules"), export()
 cli("protect", "safe")
 bob, eve = Clone("bob"), Clone("eve", key=["--write", "docs"])
@@ -41,11 +43,20 @@ expect("only takes pushes" in bob.run("fetch", f"ogv::{os.environ['OGV_URL']}")[
 eve.commit({"docs/a": "a\n"}), eve.push("HEAD:docs")
 eve.commit({"f": "eve\n"}), refused(eve, "HEAD:docs", '"f"')
 bob.commit({"g": "g\n"}), refused(bob, "--force HEAD:docs", "(fetch first)", "git fetch origin branches/docs")
-bob.commit({"g": "g\n"}), bob.push("HEAD:one"), refused(bob, "HEAD:two", "open on the branch one", "rebase --onto")
+(
+    bob.commit({"g": "g\n"}),
+    bob.push("HEAD:one"),
+    refused(bob, "HEAD:two", "open on the branch one", "rebase --onto"),
+)
 
 # A commit that only says that it is of the newest cut, and one that was made from the mirror's own.
 old = bob("rev-parse", "HEAD^{tree}")
-ada.land(ada.read("f").replace("<4>", "unseen"), ada.read("NEWS").replace("b\n", "b\nada\n"), message="Unseen"), export()
+(
+    ada.land(
+        ada.read("f").replace("<4>", "unseen"), ada.read("NEWS").replace("b\n", "b\nada\n"), message="Unseen"
+    ),
+    export(),
+)
 bob.start_over()
 message = bob("log", "-1", "--format=%B").replace(bob("rev-parse", "HEAD^{tree}"), old)
 bob("reset", "-q", "--hard", bob("-c", "user.email=ogv@invalid", "commit-tree", old, "-m", message))
@@ -56,5 +67,7 @@ refused(bob, "HEAD:main", "made from a commit of the mirror")
 # An entry has landed, and its commit gets a new id while the mirror lags.
 bob.commit({"NEWS": "a\nbob\nb\nada\n"}), bob.push("HEAD:main")
 bob("commit", "-q", "--amend", "-m", "Other words"), refused(bob, "HEAD:main", "(fetch first)", '"bob"')
-bob.commit({"NEWS": "a\nnext\nb\nada\n"}), bob.push("HEAD:main")
-verdict(sorted(tree(ada)["NEWS"].split()) == ["a", "ada", "b", "bob", "next"], tree(ada))
+bob.commit({"NEWS": "a\nwait\n}\nb\nada\n"}), bob.push("HEAD:waits")
+bob.commit({"NEWS": "A\nwait\n}\nb\nada\n"}, "--amend"), refused(bob, "HEAD:main", "open on the branch waits")
+bob.commit({"NEWS": "a\nnext\n}\nb\nada\n"}), bob.push("HEAD:main")
+verdict(sorted(tree(ada)["NEWS"].split()) == ["a", "ada", "b", "bob", "next", "}"], tree(ada))

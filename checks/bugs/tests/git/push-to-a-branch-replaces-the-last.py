@@ -15,7 +15,10 @@ expect(ada.branch("fix").state == state)
 bob.commit({"new": "1\n2\n"}, message="More"), bob("push")
 expect(tree(on) == {"f": numbers(10), "g": "g\n", "new": "1\n2\n"}, tree(on))
 report = cli("branch", "fix")
-expect((report["title"], report["authors"], report["reviews"][0]["current"]) == ("Fix it", ["bob"], False), report)
+expect(
+    (report["title"], report["authors"], report["reviews"][0]["current"]) == ("Fix it", ["bob"], False),
+    report,
+)
 
 bob.commit({"new": "3\n"}, "--amend")
 bob.is_refused("fix", "(non-fast-forward)"), bob.push("--force-with-lease", "fix")
@@ -24,7 +27,10 @@ bob("pull", "--rebase", "origin", "main"), bob.push("--force", "fix")
 expect(tree(on) == {"f": numbers(10), "g": "main\n", "new": "3\n"}, tree(on))
 
 twin.commit({"twin": "twin\n"})
-twin.is_refused("HEAD:fix", "(non-fast-forward)"), twin.is_refused("--force-with-lease HEAD:fix", "(stale info)")
+(
+    twin.is_refused("HEAD:fix", "(non-fast-forward)"),
+    twin.is_refused("--force-with-lease HEAD:fix", "(stale info)"),
+)
 twin.push("--force", "HEAD:fix")
 bob.is_refused("--force-with-lease fix", "(stale info)"), bob.push("--force", "fix")
 

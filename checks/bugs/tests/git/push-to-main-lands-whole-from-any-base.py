@@ -5,7 +5,12 @@ from pushing import *
 
 ada = start({"f": numbers(40), "g": "g\n"})
 ada.land(ogv.create("h", "h\n"), message="More"), export()
-kinds = {"full": (), "shallow": ("--depth=1",), "blobless": ("--filter=blob:none",), "reftable": ("--ref-format=reftable",)}
+kinds = {
+    "full": (),
+    "shallow": ("--depth=1",),
+    "blobless": ("--filter=blob:none",),
+    "reftable": ("--ref-format=reftable",),
+}
 if tuple(map(int, git(ROOT, "version").split()[2].split(".")[:2])) < (2, 45):
     kinds["reftable"] = ()
 clones, late = [Clone(name, *options) for name, options in kinds.items()], Clone("late")

@@ -50,7 +50,9 @@ class Clone:
 
     def start(self, *args):
         pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "errors": "replace"}
-        return subprocess.Popen(["git", *args], cwd=self.dir, env=os.environ | self.env, start_new_session=True, **pipes)
+        return subprocess.Popen(
+            ["git", *args], cwd=self.dir, env=os.environ | self.env, start_new_session=True, **pipes
+        )
 
     def run(self, *args):
         """The exit status, and all that it has printed."""

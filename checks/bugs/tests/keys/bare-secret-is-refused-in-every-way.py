@@ -8,7 +8,11 @@ ada = up()
 create(ada, {"old": "old\n"})
 ada.start_branch("topic")
 secret = json.loads((ROOT / "home/key.json").read_text())["secret"]
-FORMS = {"bare": secret.encode(), "upper": f"KEY={secret.upper()}\n".encode(), "large": bytes(5 << 20) + b"\xff" + secret.encode()}
+FORMS = {
+    "bare": secret.encode(),
+    "upper": f"KEY={secret.upper()}\n".encode(),
+    "large": bytes(5 << 20) + b"\xff" + secret.encode(),
+}
 mcp, web = Mcp(), Http()
 mcp("read", path="old")
 cli("clone", os.environ["OGV_URL"], "copy")
@@ -30,4 +34,7 @@ for name, form in FORMS.items():
     run("git", "import", f"git-{name}")
 ada.latest()
 found = [{file.path: file.data for file in repo.checkout()} for repo in (ada, ada.on("topic"))]
-verdict(all(it == {"old": b"old\n"} for it in found), [{path: len(data) for path, data in it.items()} for it in found])
+verdict(
+    all(it == {"old": b"old\n"} for it in found),
+    [{path: len(data) for path, data in it.items()} for it in found],
+)

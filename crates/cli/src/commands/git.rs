@@ -12,7 +12,7 @@ use anyhow::{Context as _, Result};
 use futures::TryStreamExt;
 use ogv_client::{Client, Home};
 use ogv_core::RepoPath;
-use ogv_git::{Export, Exported, Git, Import, Imported, Mirror, Tagging, Tags};
+use ogv_git::{Branches, Branching, Export, Exported, Git, Import, Imported, Mirror, Tagging, Tags};
 use serde_json::json;
 use tokio::time::Instant;
 
@@ -65,6 +65,9 @@ enum Command {
         /// Write the tags too, but for those whose names Git has
         #[arg(long)]
         tags: bool,
+        /// Write the open branches too, or those whose names start so: a release line as a branch, any other as refs/branches/NAME
+        #[arg(long, value_name = "PREFIX", num_args = 0.., conflicts_with = "at")]
+        open_branches: Option<Vec<String>>,
         #[command(flatten)]
         cut: ReadArgs,
     },
@@ -87,9 +90,14 @@ impl Args {
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     match args.command {
         Command::Import { repo, rev, tags } => import(cx, &Git::open(&repo)?, &rev, tags).await,
-        Command::Export { repo, branch, message, follow, tags, cut } => {
+        Command::Export { repo, branch, message, follow, tags, open_branches, cut } => {
             let to = Export { repository: &repo, branch: &branch, message: &message };
-            if follow { keep_up(cx, to, &cut, tags).await } else { export(cx, &to, &cut, tags).await }
+            let beside = Beside {
+                tags: tags.then(Tags::default),
+                owes_tags: true,
+                branches: open_branches.map(Branches::new),
+            };
+            if follow { keep_up(cx, to, &cut, beside).await } else { export(cx, &to, &cut, beside).await }
         }
         Command::Helper(args) => helper::run(args, cx).await,
         Command::At { commit } => {
@@ -217,12 +225,37 @@ fn list_files(out: &mut Out, done: &Imported) -> Result<()> {
     Ok(())
 }
 
-async fn export(cx: &Context, to: &Export<'_>, cut: &ReadArgs, with_tags: bool) -> Result<()> {
+/// What an export writes besides its branch.
+struct Beside {
+    tags: Option<Tags>,
+    owes_tags: bool,
+    branches: Option<Branches>,
+}
+
+impl Beside {
+    /// With `is_all`, it leaves nothing for a later round.
+    async fn write(
+        &mut self,
+        exact: &Client,
+        to: &Export<'_>,
+        is_all: bool,
+    ) -> ogv_core::Result<(Tagging, Branching)> {
+        let done = match (self.tags.as_mut().filter(|_| self.owes_tags), &mut self.branches) {
+            (Some(tags), Some(branches)) => tags.write_with(exact, to, branches).await?,
+            (Some(tags), None) => (tags.write(exact, to).await?, Branching::default()),
+            (None, Some(branches)) => (Tagging::default(), branches.write(exact, to, is_all).await?),
+            (None, None) => Default::default(),
+        };
+        self.owes_tags = false;
+        Ok(done)
+    }
+}
+
+async fn export(cx: &Context, to: &Export<'_>, cut: &ReadArgs, mut beside: Beside) -> Result<()> {
     let client = cx.read_whole_tree(cut).await?.snapshot().await?;
     cx.require_main("git export")?;
     let done = ogv_git::export(&client, to, counting("Writing files")).await?;
-    let tagging = if with_tags { Tags::default().write(&client, to).await? } else { Tagging::default() };
-    print_exported(cx, to.branch, &done, &tagging)?;
+    print_exported(cx, to.branch, &done, &beside.write(&client, to, true).await?)?;
     if let Ok(Some(_)) = client.conflicted(RepoPath::default(), None).try_next().await {
         hint("this cut has open conflicts, and the commit lacks their held edits; see `ogv conflicts`");
     }
@@ -230,47 +263,58 @@ async fn export(cx: &Context, to: &Export<'_>, cut: &ReadArgs, with_tags: bool) 
 }
 
 /// Only a failure of the first round ends it. What stops a later one may well be put right while it runs.
-async fn keep_up(cx: &Context, to: Export<'_>, cut: &ReadArgs, with_tags: bool) -> Result<()> {
+async fn keep_up(cx: &Context, to: Export<'_>, cut: &ReadArgs, mut beside: Beside) -> Result<()> {
     let (client, mut mirror) = (cx.read_everything(cut).await?, Mirror::new(to));
     cx.require_main("git export")?;
-    let (mut tags, mut owes_tags) = (Tags::default(), false);
-    let mut round = async |mirror: &mut Mirror<'_>, client: &Client| {
+    let round = async |mirror: &mut Mirror<'_>, beside: &mut Beside, client: &Client, is_first| {
         let done = mirror.catch_up(client).await?;
-        owes_tags |= with_tags && mirror.has_met_tags();
-        let tagging = if owes_tags {
-            tags.write(&client.at(done.token.clone()), &to).await?
-        } else {
-            Tagging::default()
-        };
-        owes_tags = false;
-        ogv_core::Result::<_>::Ok((done, tagging))
+        beside.owes_tags |= mirror.has_met_tags();
+        let rest = beside.write(&client.at(done.token.clone()), &to, is_first).await?;
+        ogv_core::Result::<_>::Ok((done, rest))
     };
     let mut began = Instant::now();
-    let (done, tagging) = round(&mut mirror, &client).await?;
-    print_exported(cx, to.branch, &done, &tagging)?;
+    let (done, rest) = round(&mut mirror, &mut beside, &client, true).await?;
+    print_exported(cx, to.branch, &done, &rest)?;
     let (patient, mut seen, mut trouble) = (client.with_timeout(Duration::MAX), done.token, None);
     loop {
         // The newer its cut, the fewer files a round reads from the past.
         tokio::time::sleep_until(began + mirror.pace()).await;
-        let now = patient.wait_past(seen.clone()).await?;
-        if std::mem::replace(&mut seen, now) == seen && trouble.is_none() {
+        let owes = trouble.is_none() && beside.branches.as_ref().is_some_and(|it| it.owes(&seen));
+        let now = match owes {
+            true => patient.live().snapshot().await?.token(),
+            false => patient.wait_past(seen.clone()).await?,
+        };
+        if std::mem::replace(&mut seen, now) == seen && trouble.is_none() && !owes {
             continue;
         }
         began = Instant::now();
-        match round(&mut mirror, &patient.at(seen.clone())).await {
-            Ok((done, tagging))
-                if done.commits == 0 && done.rejected.is_empty() && tagging == Tagging::default() =>
+        match round(&mut mirror, &mut beside, &patient.at(seen.clone()), false).await {
+            Ok((done, rest))
+                if done.commits == 0 && done.rejected.is_empty() && rest == Default::default() =>
             {
                 trouble = None
             }
-            Ok((done, tagging)) => trouble = print_exported(cx, to.branch, &done, &tagging).map(|()| None)?,
+            Ok((done, rest)) => trouble = print_exported(cx, to.branch, &done, &rest).map(|()| None)?,
             Err(error) if trouble.as_ref() == Some(&error) => {}
             Err(error) => warn(&format!("the branch is falling behind: {}", trouble.insert(error))),
         }
     }
 }
 
-fn print_exported(cx: &Context, branch: &str, done: &Exported, tagging: &Tagging) -> Result<()> {
+fn print_exported(
+    cx: &Context,
+    branch: &str,
+    done: &Exported,
+    (tagging, branching): &(Tagging, Branching),
+) -> Result<()> {
+    branching
+        .refused
+        .iter()
+        .for_each(|(name, why)| warn(&format!("the branch {name} is not exported: {why}")));
+    let moved = branching
+        .moved
+        .iter()
+        .map(|(name, commit)| json!({"name": name, "commit": commit.map(|it| it.to_string())}));
     warn_of_tags(&tagging.refused);
     for path in &done.false_blobs {
         warn(&format!("{path:?} is left out, as its bytes lack the size and hash that its author gave"));
@@ -288,6 +332,8 @@ fn print_exported(cx: &Context, branch: &str, done: &Exported, tagging: &Tagging
         "commits": done.commits,
         "tags": tagging.made,
         "not_tagged": reasons(&tagging.refused),
+        "branches": Vec::from_iter(moved),
+        "not_exported": reasons(&branching.refused),
         "rejected": Vec::from_iter(rejected),
         "false_blobs": Vec::from_iter(done.false_blobs.iter().map(ToString::to_string)),
     });
@@ -298,6 +344,9 @@ fn print_exported(cx: &Context, branch: &str, done: &Exported, tagging: &Tagging
             1 => write!(out, "Wrote {commit} to the branch {branch}"),
             commits => write!(out, "Wrote {commits} commits to the branch {branch}, up to {commit}"),
         }?;
+        if !branching.moved.is_empty() {
+            write!(out, "; updated {}", count(branching.moved.len(), "other reference"))?;
+        }
         Ok(match tagging.made.len() {
             0 => writeln!(out),
             made => writeln!(out, "; made {}", count(made, "tag")),

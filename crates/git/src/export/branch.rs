@@ -75,7 +75,8 @@ impl Branch {
         new: ObjectId,
         who: SignatureRef<'_>,
     ) -> Result<()> {
-        let (repo, kind) = (&self.git.repo, if *name == self.name { "branch" } else { "tag" });
+        let (repo, kind) =
+            (&self.git.repo, if name.as_bstr().starts_with(b"refs/tags/") { "tag" } else { "branch" });
         let unsaved = || format!("cannot write to {}", repo.path().display());
         let unmoved =
             || format!("the {kind} {:?} is locked, or has moved meanwhile; export again", name.shorten());
@@ -102,6 +103,25 @@ impl Branch {
         moved?;
         let mut directories = path.ancestors().skip(1).take_while(|above| *above != repo.common_dir());
         directories.try_for_each(flush).explain(unsaved)
+    }
+
+    pub fn value_of(&self, name: &FullName) -> Result<Option<ObjectId>> {
+        let found =
+            self.git.repo.try_find_reference(name.as_ref()).explain(|| format!("cannot read {name}"))?;
+        Ok(found.and_then(|it| it.try_id().map(gix::Id::detach)))
+    }
+
+    /// Removes any reference of its repository. It leaves `packed-refs` alone unless that has it.
+    pub fn remove(&self, name: &FullName) -> Result<()> {
+        let (repo, failed) = (&self.git.repo, || format!("cannot remove {name}"));
+        let packed = repo.refs.cached_packed_buffer().explain(failed)?;
+        if packed.is_some_and(|all| all.try_find(name.as_ref()).is_ok_and(|it| it.is_some())) {
+            return repo.find_reference(name.as_ref()).explain(failed)?.delete().explain(failed);
+        }
+        match std::fs::remove_file(repo.common_dir().join(name.to_string())) {
+            Err(cause) if cause.kind() == std::io::ErrorKind::NotFound => Ok(()),
+            removed => removed.explain(failed),
+        }
     }
 
     /// Adds to the branch's reflog, if Git would.

@@ -7,6 +7,7 @@ mod fsck;
 mod groups;
 mod merges;
 mod objects;
+mod others;
 mod pack;
 mod parents;
 mod rush;
@@ -29,6 +30,7 @@ use ogv_core::{Error, RepoPath, Result, Token};
 
 use self::branch::Branch;
 pub use self::follow::Mirror;
+pub use self::others::{Branches, Branching};
 use self::parents::Imports;
 pub use self::tags::{Tagging, Tags};
 use self::trailers::{LAST_OP, OWN_EMAIL, exported_cut, may_differ, stale_in, trailers};

@@ -6,10 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gix::ObjectId;
 use gix::refs::FullName;
-use ogv_client::Client;
+use ogv_client::{BranchAt, Client};
 use ogv_core::{Code, OpId, Result, Token};
 
 use super::branch::Branch;
+use super::others::{Branches, Branching};
 use super::parents::Imports;
 use super::trailers::{cut_of_export, stale_in};
 use super::{Export, Writer, signature};
@@ -31,37 +32,79 @@ pub struct Tagging {
 }
 
 /// The branch's commits that have the tree of a cut, newest first, as far as they have been needed.
-struct Line {
+pub(super) struct Line {
     read: Vec<(ObjectId, Token)>,
     next: Option<ObjectId>,
     repository: OpId,
 }
 
+impl Line {
+    pub fn of(branch: &Branch, client: &Client) -> Self {
+        Self { read: Vec::new(), next: branch.tip, repository: client.signer().repository }
+    }
+}
+
 impl Tags {
     /// Writes those whose cuts are within the client's, which the branch must have reached. A tag of Git's is never moved.
-    #[ogv_core::boxed(?Send)]
     pub async fn write(&mut self, exact: &Client, to: &Export<'_>) -> Result<Tagging> {
+        self.write_some(exact, to, None, true).await
+    }
+
+    /// The same with a round of `branches`, and the tags of their release lines. A line starts at a tag's commit, and its own
+    /// tags are on its commits.
+    #[ogv_core::boxed(?Send)]
+    pub async fn write_with(
+        &mut self,
+        exact: &Client,
+        to: &Export<'_>,
+        branches: &mut Branches,
+    ) -> Result<(Tagging, Branching)> {
+        let mut tagging = self.write_some(exact, to, Some(branches), false).await?;
+        let branching = branches.write(exact, to, true).await?;
+        let Tagging { made, refused } = self.write_some(exact, to, Some(branches), true).await?;
+        tagging.made.extend(made);
+        tagging.refused.extend(refused);
+        Ok((tagging, branching))
+    }
+
+    #[ogv_core::boxed(?Send)]
+    async fn write_some(
+        &mut self,
+        exact: &Client,
+        to: &Export<'_>,
+        branches: Option<&Branches>,
+        is_last: bool,
+    ) -> Result<Tagging> {
         let mut tags = exact.live().tags().await?;
         tags.retain(|it| !self.done.contains(&it.tag.name));
         let (branch, reached) = (Branch::open(to.repository, to.branch)?, exact.cut().await?.0);
         let mut taken = branch.git.tag_names()?;
         let mut writer = Writer::begin(exact, &branch, to.message).await?;
-        let mut line = Line { read: Vec::new(), next: branch.tip, repository: exact.signer().repository };
+        let mut line = Line::of(&branch, exact);
         let (mut tagging, mut written) = (Tagging::default(), Vec::new());
         for tagged in tags {
             let name = tagged.tag.name;
             if taken.contains(&name) {
                 continue;
             }
-            let (reference, at) = match meaning(exact, &name, &branch.git, &taken).await? {
-                Ok((_, cut)) if !reached.covers(&cut.packs) => continue,
-                Ok((reference, cut)) => (reference, exact.at(cut)),
+            let (reference, at, of) = match meaning(exact, &name, (&branch.git, branches), &taken).await? {
+                Ok((_, cut, of)) if !reached.covers(&cut.packs) || of.is_some() && !is_last => continue,
+                Ok((reference, cut, of)) => (reference, exact.at(cut), of),
                 Err(reason) => {
                     tagging.refused.insert(name, reason);
                     continue;
                 }
             };
-            let target = writer.commit_for(&at, &mut line).await?;
+            let target = match of {
+                None => writer.commit_for(&at, &mut line).await?,
+                Some(of) => match writer.commit_for_line(&at, &of).await {
+                    Err(cause) if cause.code == Code::Invalid => {
+                        tagging.refused.insert(name, cause.message);
+                        continue;
+                    }
+                    commit => commit?,
+                },
+            };
             if let Some((_, cause)) = std::mem::take(&mut writer.trees.rejected).pop_first() {
                 tagging.refused.insert(name, cause.message);
                 continue;
@@ -95,13 +138,13 @@ impl Tags {
     }
 }
 
-/// A tag's reference and its cut, or why Git cannot have it.
+/// A tag's reference, its cut and any release line that it is of, or why Git cannot have it.
 async fn meaning(
     client: &Client,
     name: &str,
-    git: &Git,
+    (git, branches): (&Git, Option<&Branches>),
     taken: &BTreeSet<String>,
-) -> Result<Result<(FullName, Token), String>> {
+) -> Result<Result<(FullName, Token, Option<BranchAt>), String>> {
     let (Ok(reference), false) =
         (FullName::try_from(format!("refs/tags/{name}")), name == "HEAD" || name.starts_with('-'))
     else {
@@ -119,10 +162,19 @@ async fn meaning(
         return Ok(Err(format!("Git cannot have it beside its tag {other:?}")));
     }
     Ok(match client.at_named(name).await {
-        Ok(tree) if tree.branch_name().is_some() => {
-            Err("it is of a branch, and only main is exported".into())
+        Ok(tree) => {
+            let cut = Token { cluster: client.token().cluster, ..tree.token() };
+            match (tree.branch_name(), branches) {
+                (None, _) => Ok((reference, cut, None)),
+                (Some(_), None) => Err("it is of a branch, and only main is exported".into()),
+                (Some(name), Some(branches)) => match tree.branch_at().await? {
+                    at if at.branch().tag().is_some() && branches.takes(name) => {
+                        Ok((reference, cut, Some(at)))
+                    }
+                    _ => Err("it is of a branch that is no exported release line".into()),
+                },
+            }
         }
-        Ok(tree) => Ok((reference, Token { cluster: client.token().cluster, ..tree.token() })),
         Err(error) if matches!(error.code, Code::Ambiguous | Code::NotFound) => Err(error.message),
         Err(error) => return Err(error),
     })
@@ -130,7 +182,7 @@ async fn meaning(
 
 impl Writer<'_> {
     /// A commit with the tree of the client's cut.
-    async fn commit_for(&mut self, at: &Client, line: &mut Line) -> Result<ObjectId> {
+    pub(super) async fn commit_for(&mut self, at: &Client, line: &mut Line) -> Result<ObjectId> {
         let (git, cut, imports) = (self.git(), at.cut().await?.0, Imports::find(at, self.git()).await?);
         let mut within = line.read.iter().position(|(_, token)| cut.covers(&token.packs));
         while within.is_none()

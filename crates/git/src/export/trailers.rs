@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashSet};
 
 use gix::ObjectId;
 use ogv_client::Client;
-use ogv_core::{FileId, OpId, Result, Token};
+use ogv_core::{FileId, Hash, OpId, Result, Token};
 
 use crate::import::order;
 use crate::source::{Commit, Git};
@@ -27,6 +27,9 @@ pub const LAST_OP: &str = "Ogv-Last-Op: ";
 /// Name a branch, the cut at which it had the commit's tree, and its state. No import takes such a commit for an export.
 const BRANCH: &str = "Ogv-Branch: ";
 const BRANCH_CUT: &str = "Ogv-Cut: ";
+const STATE: &str = "Ogv-State: ";
+/// A push to main goes by way of a branch whose name starts so, and which no mirror has.
+pub const FOR_MAIN: &str = "push/";
 
 /// Where a commit of a mirror says that its tree is from.
 pub struct Origin {
@@ -35,6 +38,7 @@ pub struct Origin {
     pub is_whole: bool,
     /// Unless it is main's.
     pub branch: Option<String>,
+    pub state: Option<Hash>,
 }
 
 /// The trailers by which we know our own commit. One that was amended has another tree.
@@ -46,6 +50,11 @@ pub fn trailers(exact: &Client, tree: ObjectId, is_whole: bool, stale: &BTreeSet
     let stale = String::from_iter(stale.iter().map(|file| format!("{STALE}{}\n", file.0)));
     let name = if is_whole { TOKEN } else { WITHIN };
     format!("{FORMAT}\n{}{name}{}\n{stale}", seal(exact.signer().repository, tree), exact.token())
+}
+
+pub fn of_branch(exact: &Client, tree: ObjectId, name: &str, state: Hash) -> String {
+    let seal = seal(exact.signer().repository, tree);
+    format!("{seal}{BRANCH}{name}\n{BRANCH_CUT}{}\n{STATE}{state}\n", exact.token())
 }
 
 /// Whether whoever goes on from this export must read the whole tree again.
@@ -69,11 +78,16 @@ fn named_cut(commit: &Commit, repository: OpId) -> Option<(Token, bool)> {
 
 pub fn origin(commit: &Commit, repository: OpId) -> Option<Origin> {
     if let Some((token, is_whole)) = named_cut(commit, repository) {
-        return Some(Origin { token, is_whole, branch: None });
+        return Some(Origin { token, is_whole, branch: None, state: None });
     }
     let mut lines = commit.message.rsplit_once(&seal(repository, commit.tree))?.1.lines();
-    let [branch, token] = [BRANCH, BRANCH_CUT].map(|name| lines.next()?.strip_prefix(name));
-    Some(Origin { token: token?.parse().ok()?, is_whole: true, branch: Some(branch?.into()) })
+    let [branch, token, state] = [BRANCH, BRANCH_CUT, STATE].map(|name| lines.next()?.strip_prefix(name));
+    Some(Origin {
+        token: token?.parse().ok()?,
+        is_whole: true,
+        state: state?.parse().ok(),
+        branch: Some(branch?.into()),
+    })
 }
 
 /// The cut of the export that Git has made this commit from, as by an amend or a cherry-pick.

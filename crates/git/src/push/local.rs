@@ -1,7 +1,7 @@
 //! Reads the clone that is being pushed from, by running `git`. Only that can read a partial clone or a reftable.
 
 use std::cell::RefCell;
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::io::{BufReader, Read, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
@@ -14,6 +14,7 @@ use gix::objs::TreeRefIter;
 use gix::objs::tree::EntryMode;
 use ogv_core::{RepoPath, Result, error, fail};
 
+use crate::export::trailers::OWN_EMAIL;
 use crate::source::{Change, Commit, Explain, commit_from, version};
 
 /// The repository that Git has started its helper in.
@@ -57,14 +58,20 @@ impl Local {
         })
     }
 
-    /// The names of the branches of `remote` that the clone has a tracking reference for.
-    pub(super) fn tracked(&self, remote: &str) -> Result<Vec<String>> {
-        let (all, prefix) = (
-            run(&["for-each-ref", "--format=%(refname)", "refs/remotes"])?,
-            format!("refs/remotes/{remote}/"),
-        );
-        let names = all.lines().filter_map(|line| line.to_str().ok()?.strip_prefix(&prefix));
-        Ok(names.filter(|name| *name != "HEAD").map(Into::into).collect())
+    /// The names of the branches that the clone has fetched from the mirror `remote`, and of those that it may have pushed.
+    pub(super) fn branch_names(&self, remote: &str) -> Result<(BTreeSet<String>, BTreeSet<String>)> {
+        let tracking = format!("refs/remotes/{remote}/");
+        let all =
+            run(&["for-each-ref", "--format=%(refname) %(committeremail)", "refs/heads", "refs/remotes"])?;
+        let (mut mirrored, mut others) = (BTreeSet::new(), BTreeSet::new());
+        for (reference, email) in all.lines().filter_map(|line| line.to_str().ok()?.split_once(' ')) {
+            match reference.strip_prefix(&tracking) {
+                Some("HEAD") => {}
+                Some(name) if email.trim_matches(['<', '>']) == OWN_EMAIL => _ = mirrored.insert(name.into()),
+                name => others.extend(name.or(reference.strip_prefix("refs/heads/")).map(Into::into)),
+            }
+        }
+        Ok((mirrored, others))
     }
 
     /// The id and the bytes of the object that a revision names, if there is one.

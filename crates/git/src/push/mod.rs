@@ -18,22 +18,19 @@ mod repeats;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use futures::TryStreamExt;
 use gix::ObjectId;
 use ogv_client::{BranchAt, BranchFile, Client, MAIN};
-use ogv_core::api::BranchFilter;
 use ogv_core::branch::{Act, Branch, check_name, hash_of_state, incomplete};
 use ogv_core::{Body, Error, OpId, RepoPath, Result, Signed};
 use ogv_edit::Sealed;
 
 use self::history::{Base, History, short};
 pub use self::local::Local;
+use crate::export::trailers::FOR_MAIN;
 
 /// On each work of a push: its tip, and the name of its branch.
 const PUSHED: &str = "git.pushed";
 const BRANCH: &str = "git.branch";
-/// A push to main goes by way of a branch whose name starts so.
-const FOR_MAIN: &str = "push/";
 
 /// One reference to update.
 #[derive(Default)]
@@ -145,22 +142,19 @@ impl<'a> Pusher<'a> {
     /// they take a push from an old base.
     #[ogv_core::boxed(?Send)]
     pub async fn list(&self, remote: &str) -> Result<BTreeMap<String, Option<ObjectId>>> {
-        let (client, tracked) = (&self.client, BTreeSet::from_iter(self.local.tracked(remote)?));
-        let author = Some(
-            client.authors([client.signer().author]).await?.get(client.signer().author).grant.name.clone(),
-        );
-        let mut own: Vec<_> =
-            client.branches(BranchFilter { author, ..BranchFilter::default() }, None).try_collect().await?;
-        // Git has no use for a name that it forbids.
-        own.retain(|it| gix::refs::FullName::try_from(format!("refs/heads/{}", it.name)).is_ok());
-        let names = own.iter().map(|it| it.name.clone()).chain([MAIN.into()]);
-        let mut listed = BTreeMap::from_iter(names.map(|name| (name, None)));
-        own.retain(|it| !it.release_line && tracked.contains(&it.name));
-        for at in client.branches_at(&Vec::from_iter(own.into_iter().map(|it| it.name))).await? {
+        // To ask for all the key's branches would cost the nodes a look at every open one.
+        let (mirrored, mut others) = self.local.branch_names(remote)?;
+        let mut listed =
+            BTreeMap::from_iter(mirrored.into_iter().chain([MAIN.into()]).map(|name| (name, None)));
+        others.retain(|name| !listed.contains_key(name) && check_name(name).is_ok());
+        for at in self.client.branches_at(&Vec::from_iter(others)).await? {
+            let Some(open) = &at.facts().open else { continue };
             let is_whole = incomplete(edits_on(&at).map(|it| &**it)).is_empty();
-            if let Some(last) = edits_on(&at).next_back().filter(|_| is_whole) {
-                listed.insert(at.name().into(), own_tip(client, last).await?);
-            }
+            let tip = match edits_on(&at).next_back().filter(|_| is_whole && open.tag.is_none()) {
+                Some(last) => own_tip(&self.client, last).await?,
+                None => None,
+            };
+            listed.insert(at.name().into(), tip);
         }
         Ok(listed)
     }
@@ -237,8 +231,10 @@ impl<'a> Pusher<'a> {
             let (signer, changes) = (client.with_labels(labels), (changes.files, changes.directories));
             work = signer.sign_from_base(&at, push.from, &then, changes, &message).await?;
         }
-        if let Some(work) = work.as_ref().filter(|_| !is_line) {
-            repeats::refuse_entries_twice(&now, &then, work).await?;
+        if !is_line {
+            let saved = replaced.iter().filter(|_| is_there && is_main).map(|it| &**it.0);
+            let works = Vec::from_iter(work.iter().flat_map(Sealed::operations).chain(saved));
+            repeats::refuse_entries_twice(&now, &then, name, &works).await?;
         }
         if push.is_dry_run || is_main && !is_there && work.is_none() {
             return Ok(pushed);

@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use futures::TryStreamExt;
 use gix::ObjectId;
 use ogv_client::{BranchAt, Client};
-use ogv_core::api::Target;
-use ogv_core::{Edit, FileId, FileView, OpId, Piece, Result, Token, Wanted, split_lines};
-use ogv_edit::Sealed;
+use ogv_core::api::{BranchFilter, Target};
+use ogv_core::{Code, Edit, FileId, FileView, OpId, Piece, Result, Signed, Token, Wanted, split_lines};
 
 use super::history::{History, Own, short};
 use super::{BRANCH, FOR_MAIN, Refusal, Step, is_own};
@@ -74,27 +74,32 @@ async fn has(exact: &Client, cut: &Token) -> Result<bool> {
     Ok(cut.cluster == exact.token().cluster && exact.cut().await?.0.covers(&cut.packs))
 }
 
-/// A commit that is amended or rebased has a new id. If main has got the old one since the base, the two clash, except in
-/// a list, which takes both. So this refuses an entry that the same key has put there since.
-pub async fn refuse_entries_twice(now: &Client, then: &Client, work: &Sealed) -> Step<()> {
-    let mut entries = BTreeMap::<FileId, BTreeSet<&[u8]>>::new();
-    for edit in work.operations().flat_map(|it| it.op.body.written()).filter(|it| it.is_entry()) {
-        let Edit::Content { file, .. } = edit else { continue };
-        let texts = edit.pieces().filter_map(|it| if let Piece::Text(text) = it { Some(text) } else { None });
-        let lines =
-            texts.flat_map(|text| split_lines(text)).map(<[u8]>::trim_ascii).filter(|it| !it.is_empty());
-        entries.entry(FileId(*file)).or_default().extend(lines);
+/// A commit that is amended or rebased has a new id. The two clash if both come to main, except in a list, which takes both.
+/// So this refuses an entry that the same key has put there since the base, or has on another open branch than `name`.
+pub async fn refuse_entries_twice(now: &Client, then: &Client, name: &str, works: &[&Signed]) -> Step<()> {
+    let (mut added, name_only) =
+        (additions(works.iter().copied()), Wanted { lines: Some(0..0), ..Wanted::default() });
+    let reads = Vec::from_iter(added.keys().map(|&file| (Target::File(file), name_only.clone())));
+    let (rules, views) = futures::try_join!(now.rules(), then.read_each(reads))?;
+    let mut lists = BTreeMap::new();
+    for view in views.into_iter().filter_map(|it| if_found(it).transpose()) {
+        let FileView { file, last_entry, .. } = view?;
+        lists.extend(rules.keeps_all(&last_entry.path).then_some((file, last_entry.path)));
     }
-    let reads = Vec::from_iter(entries.keys().map(|&file| (Target::File(file), Wanted::default())));
-    let (old, new) = futures::try_join!(then.read_all(reads.clone()), now.read_each(reads))?;
-    for ((old, new), lines) in old.iter().zip(new).zip(entries.values()) {
-        let new = match new {
-            Err(error) if error.code == ogv_core::Code::NotFound => continue,
-            new => new?,
+    added.retain(|file, _| lists.contains_key(file));
+    if added.is_empty() {
+        return Ok(());
+    }
+    let reads = Vec::from_iter(added.keys().map(|&file| (Target::File(file), Wanted::default())));
+    let (old, new, others) =
+        futures::try_join!(then.read_all(reads.clone()), now.read_each(reads), own_branches(now))?;
+    for ((old, new), hunks) in old.iter().zip(new).zip(added.values()) {
+        let (Some(new), lines) = (if_found(new)?, hunks.iter().flatten().copied().collect()) else {
+            continue;
         };
-        let before = own_copies(now, old, lines).await?;
+        let before = own_copies(now, old, &lines).await?;
         if let Some((line, _)) =
-            own_copies(now, &new, lines).await?.iter().find(|(it, count)| before.get(*it) < Some(count))
+            own_copies(now, &new, &lines).await?.iter().find(|(it, count)| before.get(*it) < Some(count))
         {
             fail_with!(
                 Some(Refusal::Behind), "{:?} has got your line {:?} since the base of this push, which would add it again",
@@ -103,14 +108,67 @@ pub async fn refuse_entries_twice(now: &Client, then: &Client, work: &Sealed) ->
             );
         }
     }
+    for other in others.iter().filter(|it| it.name() != name) {
+        let theirs = additions(other.branch().works().iter().map(|it| &**it));
+        for (file, ours) in &added {
+            // Different entries may share lines, such as a closing bracket.
+            let is_like = |it: &Lines| ours.iter().any(|own| own.is_subset(it) || it.is_subset(own));
+            if theirs.get(file).is_some_and(|hunks| hunks.iter().any(is_like)) {
+                fail_with!(
+                    None, "the same entry of {:?} is open on the branch {}, and main would get it twice", lists[file], other.name();
+                    "push to that branch, or close it with `git push origin :refs/heads/{}`", other.name()
+                );
+            }
+        }
+    }
     Ok(())
+}
+
+/// Without their white space, and none is blank.
+type Lines<'a> = BTreeSet<&'a [u8]>;
+
+/// The lines of each hunk that adds any to a file.
+fn additions<'a>(works: impl Iterator<Item = &'a Signed>) -> BTreeMap<FileId, Vec<Lines<'a>>> {
+    let mut added = BTreeMap::<_, Vec<_>>::new();
+    for edit in works.flat_map(|it| it.op.body.written()) {
+        for hunk in edit.hunks() {
+            let texts =
+                hunk.lines.iter().filter_map(|it| if let Piece::Text(text) = it { Some(text) } else { None });
+            let lines =
+                texts.flat_map(|text| split_lines(text)).map(<[u8]>::trim_ascii).filter(|it| !it.is_empty());
+            if let (Edit::Content { file, .. }, Some(lines)) =
+                (edit, Some(Lines::from_iter(lines)).filter(|it| !it.is_empty()))
+            {
+                added.entry(FileId(*file)).or_default().push(lines);
+            }
+        }
+    }
+    added
+}
+
+fn if_found(read: Result<FileView>) -> Result<Option<FileView>> {
+    match read {
+        Err(error) if error.code == Code::NotFound => Ok(None),
+        read => read.map(Some),
+    }
+}
+
+/// Those that may be merged, and that the client's key has worked on.
+async fn own_branches(now: &Client) -> Result<Vec<BranchAt>> {
+    let grant = now.signer().author;
+    let author = Some(now.authors([grant]).await?.get(grant).grant.name.clone());
+    let open: Vec<_> =
+        now.branches(BranchFilter { author, ..BranchFilter::default() }, None).try_collect().await?;
+    let names =
+        open.into_iter().filter(|it| !it.release_line && !it.name.starts_with(FOR_MAIN)).map(|it| it.name);
+    now.branches_at(&Vec::from_iter(names)).await
 }
 
 /// How often the client's key has written each of these lines in a file.
 async fn own_copies<'a>(
     client: &Client,
     view: &FileView,
-    lines: &BTreeSet<&'a [u8]>,
+    lines: &Lines<'a>,
 ) -> Result<BTreeMap<&'a [u8], u32>> {
     let (runs, mut counts) = (view.lines.origins.iter(), BTreeMap::new());
     let authors = runs.flat_map(|run| std::iter::repeat_n(view.source(run.edit).author, run.count as usize));

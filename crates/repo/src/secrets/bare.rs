@@ -8,7 +8,7 @@ use ogv_core::{PublicKey, SecretKey};
 const DIGITS: usize = 64;
 /// To try some digits against a public key takes tens of microseconds, so a text has only so many tries.
 const TRIES: usize = 4096;
-/// A line break in Base64 leaves one of a secret's two ends whole.
+/// Line breaks in Base64 leave so many letters whole, at the start, in the middle or at the end of a secret.
 const LETTERS: usize = 40;
 
 /// The keys that a client knows to stand behind its change.
@@ -68,7 +68,7 @@ fn encodes(word: &[u8], seed: &[u8; 32]) -> bool {
     hex::encode_to_slice(seed, &mut digits).expect("it has that many digits");
     (0..3).any(|skipped| {
         STANDARD_NO_PAD.encode_slice(&digits[skipped..skipped + 60], &mut letters).expect("they fit");
-        letters.chunks(LETTERS).any(|half| memmem::find(word, half).is_some())
+        letters.windows(LETTERS).step_by(LETTERS / 2).any(|half| memmem::find(word, half).is_some())
     })
 }
 

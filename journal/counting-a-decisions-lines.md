@@ -70,6 +70,8 @@ An edit that is held again has a base from after its rival, which lacks what an 
 
 ## What it does not catch
 
+All but the second of these were [caught later](moves-between-files.md).
+
 - A line that is cut in one edit and pasted in the next is the paster's new line on main, and goes with that side. The result lists it as removed.
 - A repeated line that is moved within one rewritten block passes for a part of it.
 - An edit that an undo holds again is signed anew, so one of its lines that was moved while it was kept counts as read, and is doubled.

@@ -681,6 +681,16 @@ fn keep_blocks<'a: 'v, 'v>(
                     after = standing + 1;
                 }
                 None if !old.contains(&id) && place(id) => block.push(line.clone()),
+                // It is gone, but what was written below it together with it is below the block too.
+                None if old.contains(&id) && !block.is_empty() => {
+                    let is_below = |at: &usize| now[*at].id().is_some_and(|it| it.0 == id.0 && it.1 > id.1);
+                    let lacking =
+                        (after..within.end).filter(|&at| now[at].id().is_some_and(|it| !old.contains(&it)));
+                    if let Some(below) = lacking.into_iter().find(is_below) {
+                        blocks.entry(below).or_default().append(&mut block);
+                        after = below;
+                    }
+                }
                 None => {}
             }
         }

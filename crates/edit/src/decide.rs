@@ -21,6 +21,7 @@ use crate::given::Given;
 use crate::hunks::require_whole;
 use crate::line::{ids, join, lines_of};
 use crate::line_set::LineSet;
+use crate::moved_lines::contend_for_moved_lines;
 use crate::recount::Parties;
 use crate::replacement::Replacement;
 use crate::rewrite::Rewrite;
@@ -452,7 +453,8 @@ impl Draft {
     ) -> Result<Rewrite<'a>> {
         let (taken, first) = match treatment {
             Treatment::Take(taken) => {
-                self.keep_moved_lines_once(&mut rewrite, taken, rivals)?;
+                let staying = self.keep_moved_lines_once(&mut rewrite, taken, rivals)?;
+                self.name_staying(rewrite.view, staying);
                 self.spare_newcomers(&mut rewrite, &newcomers, [carried, rivals])?;
                 (taken.clone(), roots(carried))
             }
@@ -462,6 +464,7 @@ impl Draft {
             Treatment::Revert => (Vec::new(), rivals.to_vec()),
             Treatment::Write { .. } => return Ok(rewrite),
         };
+        contend_for_moved_lines(&mut rewrite, &taken);
         self.count_lines(&rewrite, &Parties { taken: &taken, first, rivals })?;
         if !matches!(treatment, Treatment::Revert) && !rewrite.is_empty() {
             let is_merged = matches!(treatment, Treatment::Combine { grain: Some(_), .. });

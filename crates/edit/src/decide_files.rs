@@ -17,6 +17,7 @@ use crate::draft::has_lines;
 use crate::hunks::{FileDraft, replacement, require_whole};
 use crate::line::{Line, ids, join, lines_of};
 use crate::rewrite::Rewrite;
+use crate::tally::balance;
 use crate::version::{Version, versions_of};
 use crate::{Case, Decision, Draft, Left};
 
@@ -352,6 +353,9 @@ impl Draft {
             // Only what is done to its name needs them.
             name.map(|_| lines_of(view, &view.lines)).unwrap_or_default()
         };
+        if is_new && merged.is_none() && !self.moves.is_empty() {
+            self.tally.add(view, balance(&[], lines), balance(&[], lines), |_| false);
+        }
         if is_merged
             && name.is_some_and(|(name, _)| !case.is_named_by_its_undo(view, name))
             && in_tree(conflict).any(|each| each.track == TrackKind::Name)

@@ -58,9 +58,10 @@ pub struct Draft {
     pub undos: BTreeMap<OpId, ogv_core::Signed>,
     /// Of a decision that has such undos, the lines that held edits would bring back.
     pub(crate) waiting: rustc_hash::FxHashSet<crate::line::LineId>,
-    /// Of a decision, the lines that its [later writers](crate::later_writers) have moved, and those that its rivals have
-    /// moved from other files.
-    pub moved: MovedLines,
+    /// Of a decision, the lines that its rivals and its [later writers](crate::later_writers) have moved.
+    pub moves: crate::LineMoves,
+    /// Of a decision, what its caller must [hold against those](Draft::check_tally).
+    pub tally: crate::Tally,
     /// Of a decision, the lines that those later writers have only added.
     pub inserted: crate::Insertions,
     /// Of a decision, what its caller must still check before it is signed.
@@ -350,7 +351,7 @@ impl Draft {
             keys: self.keys.clone(),
             undos: self.undos.clone(),
             waiting: self.waiting.clone(),
-            moved: self.moved.clone(),
+            moves: self.moves.clone(),
             inserted: self.inserted.clone(),
             replaces: self.replaces.clone(),
             ..Draft::new()
@@ -371,6 +372,7 @@ impl Draft {
         self.tolerant.extend(other.tolerant);
         self.ousted.extend(other.ousted);
         self.recounts.extend(other.recounts);
+        self.tally.join(other.tally);
         self.treated.extend(other.treated);
         self.not_before = self.not_before.max(other.not_before);
         self.after_deletes = self.after_deletes.max(other.after_deletes);
@@ -567,9 +569,6 @@ pub struct Claiming {
 
 /// The operations that are taken back in each file, and whether their lines are.
 pub type Targets = BTreeMap<FileId, (BTreeSet<OpId>, bool)>;
-
-/// For some edits, each text that they removed and wrote again, with no white space at its end.
-pub type MovedLines = BTreeMap<EditId, BTreeMap<Vec<u8>, crate::Sign>>;
 
 /// The value of that label on each of some operations.
 pub type Replaces = BTreeMap<OpId, String>;

@@ -32,8 +32,6 @@ pub(crate) struct Count<'a> {
     pub missed_before: Vec<&'a [u8]>,
     /// Those of `newer` that stand just where equal lines come back.
     pub beside: Vec<&'a [u8]>,
-    /// What it takes out, and equals a line of a redone edit that stays out.
-    pub stranded: Vec<&'a [u8]>,
     /// What it puts in, as the numbers of each edit's lines. `placed` has only those whose operations are at hand.
     pub copied: BTreeMap<EditId, Vec<u32>>,
     /// Those of `missed` whose remover is known, each with that.
@@ -104,7 +102,7 @@ fn written_by(signed: &Signed) -> FxHashMap<&[u8], FxHashSet<FileId>> {
     written
 }
 
-fn remark<'a>(path: &RepoPath, what: &str, texts: impl Iterator<Item = &'a [u8]>) -> Option<Left> {
+pub(crate) fn remark<'a>(path: &RepoPath, what: &str, texts: impl Iterator<Item = &'a [u8]>) -> Option<Left> {
     Some(Left { path: path.clone(), line: None, reason: format!("{what}: {}", quoted(texts)?) })
 }
 
@@ -115,6 +113,13 @@ impl Count<'_> {
             taken_by.entry(*op).or_default().push(counted(text).to_vec());
         }
         Lookalikes { path: path.clone(), within: self.remarks(path), copied: self.copied.clone(), taken_by }
+    }
+
+    /// Names the missed lines that the file no longer has, where nothing says who took them.
+    pub fn missed_elsewhere(&self, path: &RepoPath) -> Option<Left> {
+        let here = FxHashSet::from_iter(self.newer.iter().map(|it| counted(it)));
+        let gone = self.missed.iter().map(|it| counted(it)).filter(|it| is_worded(it) && !here.contains(it));
+        remark(path, "not taken out, as another change has removed it or moved it to another file", gone)
     }
 
     pub fn remarks(&self, path: &RepoPath) -> Vec<Left> {
@@ -142,11 +147,6 @@ impl Count<'_> {
             remark("still there, as another edit has moved it or written it again", &self.newer, &|text| {
                 missed.contains(text)
             }),
-            remark(
-                "gone now, as it had been moved to a place that has since been changed",
-                &self.stranded,
-                &|_| true,
-            ),
         ];
         remarks.into_iter().flatten().collect()
     }

@@ -2,19 +2,18 @@
 //!
 //! Only their text ties the two ends of a move, and equal texts are common. So what became of the old place counts too.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::line::is_worded;
 
 /// How well an edit shows that it moved a text which it both removes and adds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Sign {
+pub(crate) enum Sign {
     /// The old line is still there with a new value, as in `timeout = 60`. That is no move.
     Reset,
-    /// It has changed places with a line of another file, or the two files have had opposite edits. Nothing tells which.
-    Traded,
     /// It took another line's place, and another took its own. That is a move if its file has the text once.
     Replaced,
     /// The same, and the two have changed places.
@@ -27,11 +26,11 @@ pub enum Sign {
 
 /// What an edit does in one place. The texts have no white space at their ends.
 #[derive(Clone)]
-pub struct Exchange<'t> {
-    pub(crate) removed: Vec<&'t [u8]>,
-    pub(crate) added: Vec<&'t [u8]>,
+pub(crate) struct Exchange<'t> {
+    pub removed: Vec<&'t [u8]>,
+    pub added: Vec<&'t [u8]>,
     /// Only lines that a diff may have matched by chance part it from the one before.
-    pub(crate) continues: bool,
+    pub continues: bool,
 }
 
 impl<'t> Exchange<'t> {
@@ -39,6 +38,31 @@ impl<'t> Exchange<'t> {
         let texts = |lines: &'t [T]| lines.iter().map(|it| it.as_ref().trim_ascii_end()).collect();
         Self { removed: texts(removed), added: texts(added), continues: false }
     }
+
+    /// How many more lines of each text it leaves.
+    pub fn balance(&self) -> FxHashMap<&'t [u8], isize> {
+        let mut balance = FxHashMap::default();
+        for (texts, more) in [(&self.removed, -1), (&self.added, 1)] {
+            texts.iter().for_each(|text| *balance.entry(*text).or_default() += more);
+        }
+        balance
+    }
+
+    /// The `wanted` texts that it removes, but for those that it writes again with other numbers, as `sleep(60)` for
+    /// `sleep(30)`.
+    pub fn not_renumbered(&self, wanted: impl Fn(&[u8]) -> bool) -> Vec<&'t [u8]> {
+        let added = LazyCell::new(|| FxHashSet::from_iter(self.added.iter().map(|it| without_numbers(it))));
+        let is_renumbered =
+            |text| Some(without_numbers(text)).is_some_and(|it| is_worded(&it) && added.contains(&it));
+        self.removed.iter().copied().filter(|text| wanted(text) && !is_renumbered(text)).collect()
+    }
+}
+
+/// The digits of a name such as `utf8` stay.
+fn without_numbers(text: &[u8]) -> Vec<u8> {
+    let in_word = |byte: &u8| *byte == b'_' || is_worded(&[*byte]);
+    let words = text.chunk_by(|a, b| in_word(a) && in_word(b));
+    words.filter(|word| !word.iter().all(u8::is_ascii_digit)).flatten().copied().collect()
 }
 
 /// The name to which a line gives a value.
@@ -48,7 +72,7 @@ fn key(text: &[u8]) -> Option<&[u8]> {
 }
 
 /// The texts that an edit adds.
-pub struct Arrivals<'t> {
+pub(crate) struct Arrivals<'t> {
     arrived: FxHashSet<&'t [u8]>,
     /// Those that took no line's place.
     inserted: FxHashSet<&'t [u8]>,

@@ -7,58 +7,26 @@
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
-use ogv_core::{Conflict, Contender, EditId, FileView, Result, fail, split_lines};
+use ogv_core::{Contender, FileView, Result, fail, split_lines};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::changed_texts::signs_of;
-use crate::contest::{in_tree, sides};
-use crate::line::{Line, ids_within, is_worded, lines_of};
-use crate::line_set::LineSet;
+use crate::changed_texts::{changed, signs_of};
+use crate::contest::sides;
+use crate::line::{Line, is_worded, lines_of};
+use crate::line_moves::Move;
 use crate::move_signs::Sign;
 use crate::rewrite::Rewrite;
+use crate::scaffold::is_on_scaffold;
 use crate::sieve::Sieve;
 use crate::standing::Standing;
+use crate::version::Version;
 use crate::{Draft, Left};
 
-/// Those who have written since in the stretches that keeping a held side would replace. Their moves are on no side, so
-/// a decision needs them in [`Draft::moved`].
-pub fn later_writers(view: &FileView, conflict: &Conflict) -> BTreeSet<EditId> {
-    // An earlier decision's side has the lines that it found there, and does not say how they came.
-    let all =
-        conflict.contenders.iter().filter(|each| !each.in_tree || each.settles.is_empty()).flat_map(sides);
-    let shown = LineSet::of(view, all.flat_map(|side| side.base.origins.iter().chain(&side.lines.origins)));
-    let held = conflict.contenders.iter().filter(|each| !each.in_tree).flat_map(sides);
-    let stretches = BTreeSet::from_iter(held.map(|side| (side.at.start, side.at.end)));
-    let place = |line: u32| line.saturating_sub(view.first_line);
-    let lines = stretches.into_iter().flat_map(|(start, end)| ids_within(view, place(start)..place(end)));
-    lines.filter(|id| !shown.contains(id)).map(|id| id.0).collect()
-}
-
-/// Those who may have moved a line on from where a rival had moved it. A decision needs them in [`Draft::moved`] too.
-pub fn later_movers(view: &FileView, conflict: &Conflict) -> BTreeSet<EditId> {
-    let movers = Vec::from_iter(in_tree(conflict).filter(|each| each.settles.is_empty()));
-    let [base, side] = shown(view, &movers);
-    let (base, own) = (ByText::of(&base), ByText::of(&side));
-    let has_left = |line: &&Line| is_worded(&line.text) && base.like(line).any(|old| !own.has_this(old));
-    let moved = FxHashSet::from_iter(side.iter().filter(has_left).map(text));
-    let file = if moved.is_empty() { Vec::new() } else { lines_of(view, &view.lines) };
-    let all = ByText::of(&file);
-    let others =
-        file.iter().filter(|it| moved.contains(text(it)) && !own.has_this(it) && all.like(it).count() == 1);
-    others.filter_map(|line| Some(line.id()?.0)).filter(|writer| *writer != view.file.0).collect()
-}
-
-/// The texts in the stretches of the held sides, before the contest. Keeping those sides decides what becomes of them.
-pub fn texts_taken_over(conflict: &Conflict) -> impl Iterator<Item = &[u8]> {
-    let held = conflict.contenders.iter().filter(|each| !each.in_tree).flat_map(sides);
-    held.flat_map(|side| split_lines(&side.base.text)).map(<[u8]>::trim_ascii_end)
-}
-
 /// Some lines by their text: the first, and any others. One that several sides show is there once.
-struct ByText<'l>(FxHashMap<&'l [u8], (&'l Line<'l>, FxHashSet<&'l Line<'l>>)>);
+pub(crate) struct ByText<'l>(FxHashMap<&'l [u8], (&'l Line<'l>, FxHashSet<&'l Line<'l>>)>);
 
 impl<'l> ByText<'l> {
-    fn of(lines: &'l [Line]) -> Self {
+    pub fn of(lines: &'l [Line]) -> Self {
         let mut all = FxHashMap::with_capacity_and_hasher(lines.len(), Default::default());
         for line in lines {
             let (first, others) = all.entry(text(line)).or_insert_with(|| (line, FxHashSet::default()));
@@ -67,25 +35,25 @@ impl<'l> ByText<'l> {
         Self(all)
     }
 
-    fn like(&self, line: &Line) -> impl Iterator<Item = &'l Line<'l>> {
+    pub fn like(&self, line: &Line) -> impl Iterator<Item = &'l Line<'l>> {
         self.0.get(text(line)).into_iter().flat_map(|(first, others)| others.iter().chain([first])).copied()
     }
 
-    fn has_this(&self, line: &Line) -> bool {
+    pub fn has_this(&self, line: &Line) -> bool {
         self.like(line).any(|it| it.id() == line.id())
     }
 
-    fn has(&self, line: &Line) -> bool {
+    pub fn has(&self, line: &Line) -> bool {
         self.0.contains_key(text(line))
     }
 }
 
-fn text<'l>(line: &'l Line) -> &'l [u8] {
+pub(crate) fn text<'l>(line: &'l Line) -> &'l [u8] {
     line.text.trim_ascii_end()
 }
 
 /// The lines of some contenders' bases, and those of their sides.
-fn shown<'a>(view: &'a FileView, edits: &[&'a Contender]) -> [Vec<Line<'a>>; 2] {
+pub(crate) fn shown<'a>(view: &'a FileView, edits: &[&'a Contender]) -> [Vec<Line<'a>>; 2] {
     let all = || edits.iter().flat_map(|edit| sides(edit));
     [
         all().flat_map(|it| lines_of(view, &it.base)).collect(),
@@ -185,16 +153,31 @@ fn with_neighbours(
     all
 }
 
+/// Spends the old place of each line that the `taken` edits move, and that someone else has removed there. An undo of that
+/// removal, if it has not seen this, then contends with it and does not double the line.
+pub(crate) fn contend_for_moved_lines<'a>(rewrite: &mut Rewrite<'a>, taken: &[&'a Contender]) {
+    let coming = rewrite.balance().filter(|(line, more)| *more > 0 && is_worded(&line.text));
+    let (coming, mut places) = (FxHashSet::from_iter(coming.map(|(line, _)| text(line))), Vec::new());
+    let sides = taken.iter().map(|it| sides(it)).filter(|it| it.len() > 1 && !coming.is_empty()).flatten();
+    for version in sides.map(|side| Version::of(rewrite.view, side)) {
+        let (now, [_, removed]) = (rewrite.now(&version.at).unwrap_or_default(), changed(&version));
+        if removed.iter().any(|line| coming.contains(text(line)) && !now.contains(line)) {
+            places.push(version.at.clone());
+        }
+    }
+    places.into_iter().for_each(|at| rewrite.spend(at));
+}
+
 impl Draft {
     /// `rewrite` puts the sides of `kept` in place of their `rivals'`. A line that was only moved there stays. And where
     /// a kept side has a line that a rival moved away, the rival's copy goes. Fails if it would take back one half of
-    /// what may be a swap, or may be two edits.
+    /// what may be a swap, or may be two edits. Gives the places of the lines that stay.
     pub(crate) fn keep_moved_lines_once<'a>(
-        &mut self,
+        &self,
         rewrite: &mut Rewrite<'a>,
         kept: &[&'a Contender],
         rivals: &[&'a Contender],
-    ) -> Result<()> {
+    ) -> Result<BTreeSet<usize>> {
         let view = rewrite.view;
         let (own, theirs) = (shown(view, kept), shown(view, rivals));
         let [[base, side], [their_base, their_side]] =
@@ -204,20 +187,20 @@ impl Draft {
         };
         let was_elsewhere =
             |line: &Line| their_base.like(line).any(|old| old.id() != line.id() && !is_rivals(old));
-        let (signs, from_other_files) = (
-            LazyCell::new(|| signs_of(rewrite, rivals)),
-            Vec::from_iter(rivals.iter().filter_map(|it| self.moved.get(&view.source(it.source).edit))),
-        );
+        let signs = LazyCell::new(|| signs_of(rewrite, rivals));
+        let by_its_writer = |line: &Line| self.moves.brought_by(line.id()?.0, text(line));
         let sign = |line: &Line| {
             let within = was_elsewhere(line).then(|| signs.get(text(line)).unwrap_or(&Sign::Replaced));
-            let arrived = from_other_files.iter().filter_map(|it| it.get(text(line))).max();
-            let by_its_writer = line.id().and_then(|id| self.moved.get(&id.0)?.get(text(line)));
+            let arrived = rivals
+                .iter()
+                .filter_map(|it| self.moves.brought_by(view.source(it.source).edit, text(line)))
+                .max();
             within
                 .max(arrived.filter(|_| their_side.has_this(line) && !their_base.has_this(line)))
-                .max(by_its_writer.filter(|_| !their_side.like(line).any(is_rivals)))
+                .max(by_its_writer(line).filter(|_| !their_side.like(line).any(is_rivals)))
                 .map_or(Sign::Reset, |it| *it)
         };
-        let is_moved = |line: &Line| sign(line) > Sign::Traded;
+        let is_moved = |line: &Line| sign(line) > Sign::Reset;
         let stays = |line: &Line| if base.has(line) { side.has(line) } else { is_moved(line) };
         let (standing, [mut lost, mut doubled]) = (&rewrite.standing, lost_and_doubled(rewrite, stays));
         lost.retain(|&at| stays(standing.at(at)));
@@ -228,8 +211,7 @@ impl Draft {
         // The rival's copy has gone for a third author's, and the kept side has the line only as it found it.
         // Of several equal lines, nothing shows which one was moved.
         let is_moved_on = |line: &Line| {
-            let by_its_writer = line.id().and_then(|id| self.moved.get(&id.0)?.get(text(line)));
-            by_its_writer > Some(&Sign::Swapped)
+            by_its_writer(line) > Some(&Sign::Swapped)
                 && !their_side.has_this(line)
                 && their_base.like(line).count() == 1
                 && signs.get(text(line)) > Some(&Sign::Swapped)
@@ -241,10 +223,9 @@ impl Draft {
 
         let (mut staying, going) =
             (with_neighbours(standing, lost, is_moved), with_neighbours(standing, doubled, is_back));
-        let [swapped, traded] = [Sign::Swapped, Sign::Traded].map(|wanted| {
-            let going = rewrite.balance().filter(|it| it.1 < 0 && !base.has(it.0) && sign(it.0) == wanted);
-            FxHashSet::from_iter(going.map(|(line, _)| text(line).to_vec()))
-        });
+        let swapped =
+            rewrite.balance().filter(|it| it.1 < 0 && !base.has(it.0) && sign(it.0) == Sign::Swapped);
+        let swapped = FxHashSet::from_iter(swapped.map(|(line, _)| text(line).to_vec()));
         staying.iter().for_each(|&at| rewrite.spare(at));
         going.into_iter().for_each(|at| rewrite.take_out(at));
         let returns = |line: &Line| base.has_this(line) && their_base.has_this(line);
@@ -256,19 +237,34 @@ impl Draft {
                 staying.extend(block.iter().map(|(at, _)| at));
             }
         }
-        let half = half_a_swap(rewrite, &swapped, |new| new.iter().any(returns));
-        if let Some(at) = half.or_else(|| half_a_swap(rewrite, &traded, |_| true)) {
+        if let Some(at) = half_a_swap(rewrite, &swapped, |new| new.iter().any(returns)) {
             fail!(
                 Ambiguous, "line {} of {:?} may have changed places with another, and keeping this side would lose it", at + 1, view.last_entry.path;
                 "give the merged file"
             );
         }
-        self.name_staying(view, staying);
-        Ok(())
+        // A scaffold's base has each line where Git had it, and no side shows all who have moved it since.
+        if kept.iter().any(|it| is_on_scaffold(view, it)) {
+            let gone = FxHashSet::from_iter(rewrite.removed()?.into_iter().filter_map(Line::id));
+            let outlives = |line: &&Line| {
+                let is_its_move =
+                    |it: &Move| it.arrived.iter().any(|end| line.id().is_some_and(|id| id.0 == end.0));
+                let is_struck =
+                    base.has(line) && !side.has(line) && line.id().is_some_and(|id| !gone.contains(&id));
+                is_struck && self.moves.of(text(line)).iter().any(is_its_move)
+            };
+            if let Some(line) = rewrite.standing.iter().find(outlives) {
+                fail!(
+                    Ambiguous, "this would leave the line {:?} of {:?}, which the kept side removes and which may have been moved", String::from_utf8_lossy(text(line)), view.last_entry.path;
+                    "give the merged file"
+                );
+            }
+        }
+        Ok(staying)
     }
 
     /// One remark for each run of these standing lines.
-    fn name_staying(&mut self, view: &FileView, places: BTreeSet<usize>) {
+    pub(crate) fn name_staying(&mut self, view: &FileView, places: BTreeSet<usize>) {
         let lines = Vec::from_iter(places.into_iter().map(|at| view.first_line + at as u32));
         for run in lines.chunk_by(|a, b| a + 1 == *b) {
             let lines = match run {

@@ -6,15 +6,18 @@
 use ogv_core::{Contender, Cut, EditId, FileId, FileView, Position, RepoPath, Result, split_lines};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::Draft;
 use crate::blocks::Blocks;
 use crate::contest::{copied_lines, sides, subjects};
 use crate::count::{Count, counted, counted_lines};
 use crate::line::{Line, LineId, each_line, is_worded, line_ids};
 use crate::line_set::LineSet;
+use crate::move_signs::Sign;
+use crate::predict::items;
 use crate::rewrite::Rewrite;
 use crate::sieve::Sieve;
+use crate::tally::balance;
 use crate::version::{families, versions_of};
-use crate::{Draft, Sign};
 
 /// The texts that add up only if the file had them often enough, or seldom enough, when some edits were made.
 #[derive(Clone, Debug)]
@@ -61,6 +64,13 @@ impl Draft {
     /// Refuses a `rewrite` that loses or doubles a line. Where the view cannot tell, it adds a [`Recount`].
     pub(crate) fn count_lines<'a>(&mut self, rewrite: &Rewrite<'a>, parties: &Parties<'_, 'a>) -> Result<()> {
         let view = rewrite.view;
+        if !self.moves.is_empty() {
+            let versions = versions_of(view, parties.taken, |_| true)?;
+            let copies = FxHashSet::from_iter(parties.taken.iter().flat_map(|it| copied_lines(view, it)));
+            let wanted = versions.iter().flat_map(|it| balance(&it.base, &it.lines));
+            self.tally
+                .add(view, wanted, rewrite.balance(), |it| it.id().is_some_and(|id| copies.contains(&id)));
+        }
         let mut counts = self.in_doubt(rewrite, parties)?;
         if counts.is_empty() {
             return Ok(());
@@ -72,20 +82,32 @@ impl Draft {
         let rivals = parties.rivals.iter().map(|it| view.source(it.source).edit);
         let rivals = FxHashSet::from_iter(rivals.chain(subjects(view, parties.rivals)));
         let is_old = |id: &LineId| !unseen.contains(id) && !rivals.contains(&id.0);
+        // Or one that a third author has written there since.
+        let signed = parties.taken.iter().map(|it| view.source(it.source).stamp).max().unwrap_or(u64::MAX);
         let mut read = FxHashMap::<Vec<u8>, FxHashSet<LineId>>::default();
-        for line in bases().flat_map(|it| each_line(view, it)).chain(removed_by(view, parties.rivals)) {
+        let shown = bases().flat_map(|it| each_line(view, it)).chain(removed_by(view, parties.rivals));
+        for line in shown.filter(|it| it.origin.is_some_and(|(writer, _)| writer.stamp <= signed)) {
             if counts.contains_key(counted(&line.text)) {
                 read.entry(counted(&line.text).to_vec()).or_default().extend(line.id().filter(is_old));
             }
         }
         // Whoever saw one line of an edit saw the others.
         let seen = bases().flat_map(|it| &it.origins).map(|run| run.edit).chain([0]);
-        let seen = FxHashSet::from_iter(seen.map(|it| view.source(it).edit));
+        let seen = FxHashSet::from_iter(
+            seen.map(|it| view.source(it)).filter(|it| it.stamp <= signed).map(|it| it.edit),
+        );
+        // Unless one was out of the file just then. Whoever brought it back has made both gaps beside it.
+        let makers = Vec::from_iter(items(&view.gaps).map(|(maker, _)| view.source(maker)));
+        let has_stood = |at: usize| makers.iter().skip(at).take(2).any(|it| it.stamp <= signed);
         let (sieve, file) = (Sieve::of(counts.keys().copied()), split_lines(&view.lines.text));
         for (at, text) in file.map(counted).enumerate().filter(|(_, text)| sieve.may_have(text)) {
             if let Some((count, _)) = counts.get_mut(text) {
                 count.now += 1;
-                let old = rewrite.standing.at(at).id().filter(|id| seen.contains(&id.0) && is_old(id));
+                let old = rewrite
+                    .standing
+                    .at(at)
+                    .id()
+                    .filter(|id| seen.contains(&id.0) && is_old(id) && has_stood(at));
                 read.entry(text.to_vec()).or_default().extend(old);
             }
         }
@@ -100,8 +122,8 @@ impl Draft {
         if !counts.is_empty() {
             let blocks = blocks_of(rewrite, parties)?;
             for (text, count) in &mut counts {
-                let mut signs = self.moved.values().filter_map(|it| it.get(text));
-                count.is_in_blocks = blocks.have(text) && signs.all(|sign| *sign == Sign::Mixed);
+                let mut signs = self.moves.brought().filter(|it| it.0 == text);
+                count.is_in_blocks = blocks.have(text) && signs.all(|it| it.1 == Sign::Mixed);
             }
             counts.retain(|(_, count)| !count.is_common());
         }
@@ -167,7 +189,7 @@ impl Draft {
             }
         }
         let all = parties.taken.iter().chain(parties.rivals).flat_map(|it| sides(it));
-        let moved = self.moved.values().flat_map(|it| it.keys()).map(|text| counted(text));
+        let moved = self.moves.brought().map(|(text, _)| counted(text));
         let old =
             FxHashSet::from_iter(all.flat_map(|it| split_lines(&it.base.text)).map(counted).chain(moved));
         counts.retain(|text, (count, more)| match usize::try_from(*more) {

@@ -8,7 +8,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::anchors::anchors;
 use crate::count::counted;
 use crate::ledger::{Ledger, Net, Request, Tally, Void, gap_makers};
-use crate::line::{Line, LineId, ending, finished, ids, is_same_text, join, run_of};
+use crate::line::{Line, LineId, ending, finished, ids, is_same_text, is_worded, join, run_of};
 use crate::lookalikes::{Count, Lookalikes};
 use crate::order::{Order, Place};
 use crate::rewrite::Rewrite;
@@ -212,6 +212,7 @@ pub(crate) fn restore(request: Request) -> Restored {
 
     let mut placed = work.in_order();
     work.put_around(&mut placed, &typed_back);
+    work.spare_stranded(&whenever);
     let lookalikes = work.count(&whenever).lookalikes(&view.last_entry.path);
     let usual = if trace.gone.iter().any(|gone| gone.is_crlf) { &b"\r\n"[..] } else { b"\n" };
     let are_void = FxHashSet::from_iter(after.void.iter().map(|it| std::ptr::from_ref::<Net>(it.hunk)));
@@ -447,6 +448,36 @@ impl<'a, 'l, 'g> Restoring<'a, 'l, 'g> {
         newer
     }
 
+    /// The redo of a move leaves a line in its old place if it cannot put it back in the new one.
+    fn spare_stranded(&mut self, voids: &Voids) {
+        let Request { view, earlier, targets, .. } = self.request;
+        let formerly = Voids::of_all(earlier, &BTreeSet::new());
+        let is_owed = |id: &LineId, all: &[usize]| {
+            formerly.undone_at(id.0.op).is_some()
+                && voids.undone_at(id.0.op).is_none()
+                && !self.ledger.standing.contains_key(id)
+                && all.iter().all(|at| !self.coming.contains(at))
+                && all.iter().any(|&at| targets.contains(&view.source(self.ghosts[at].1.by).edit.op))
+        };
+        let owed = self.ghosts_of.iter().filter(|(id, all)| is_owed(id, all)).map(|(_, all)| self.last(all));
+        let owed = self.texts(&Vec::from_iter(owed)).unwrap_or_default().into_iter().map(counted);
+        let mut owed = FxHashSet::from_iter(owed.filter(|it| is_worded(it)));
+        if owed.is_empty() {
+            return;
+        }
+        let coming = self.coming.iter().filter_map(|&at| self.texts(&[at])).flatten();
+        let staying = self.standing.iter().zip(&self.stays).filter(|it| *it.1).map(|it| &it.0.text[..]);
+        coming.chain(staying).for_each(|text| _ = owed.remove(counted(text)));
+        for (at, _) in self.standing.iter().enumerate().filter(|(_, line)| owed.remove(counted(&line.text))) {
+            self.stays[at] = true;
+            let reason = format!(
+                "line {} stays, as the place that it had been moved to has since been changed",
+                at + 1
+            );
+            self.left.insert((Some(at as u32), reason, None));
+        }
+    }
+
     /// The texts of the result, beside those of the undone lines that others had taken out already.
     fn count(&self, voids: &Voids) -> Count<'_> {
         let (Request { view, targets, .. }, mut count) = (self.request, Count::default());
@@ -512,22 +543,6 @@ impl<'a, 'l, 'g> Restoring<'a, 'l, 'g> {
             let is_newer = is_of_a_remover || since.any(|it| self.came_after(line, it));
             if is_newer { &mut count.newer } else { &mut count.older }.push(&line.text);
         }
-        // The redo of a move takes a line from its old place, also if it stays out of the new one.
-        let formerly = Voids::of_all(self.request.earlier, &BTreeSet::new());
-        let is_owed = |id: &LineId| {
-            formerly.undone_at(id.0.op).is_some()
-                && voids.undone_at(id.0.op).is_none()
-                && !returning.contains(id)
-                && !self.ledger.standing.contains_key(id)
-        };
-        let owed = self.ghosts_of.iter().filter(|(id, _)| is_owed(id)).map(|(_, all)| self.last(all));
-        let owed = self.texts(&Vec::from_iter(owed)).unwrap_or_default();
-        let mut owed = FxHashSet::from_iter(owed.into_iter().map(counted));
-        for text in count.placed.iter().chain(&count.newer) {
-            owed.remove(counted(text));
-        }
-        let going = self.standing.iter().zip(&self.stays).filter(|(_, stays)| !**stays);
-        count.stranded.extend(going.map(|it| &it.0.text[..]).filter(|it| owed.contains(counted(it))));
         let removal = |at: &usize| (self.ghosts[*at].1.at, self.ghosts[*at].1.by);
         let coming = Vec::from_iter(self.coming.iter().copied());
         for stretch in coming.chunk_by(|a, b| removal(a) == removal(b)) {

@@ -95,6 +95,18 @@ impl<'a> Rewrite<'a> {
         &self.changes
     }
 
+    /// All the lines of a whole file afterwards.
+    pub fn result(&self) -> Vec<&Line<'a>> {
+        let (mut changes, mut lines, mut done) = (Vec::from_iter(&self.changes), Vec::new(), 0);
+        changes.sort_by_key(|(at, _)| (at.start, at.end));
+        for (at, new) in changes {
+            lines.extend(self.standing[done..done.max(at.start as usize)].iter().chain(new));
+            done = done.max(at.end as usize);
+        }
+        lines.extend(&self.standing[done..]);
+        lines
+    }
+
     pub fn is_empty(&self) -> bool {
         self.changes.is_empty()
     }

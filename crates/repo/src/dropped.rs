@@ -272,7 +272,9 @@ impl Decision {
             // Lines may go to another file: one that has the path, or is made anew.
             Edit::Create { .. } => self.made.values().flatten().any(|made| {
                 let is_remade = edit.pieces().next().is_none() && made.entry() == edit.entry();
-                is_remade || quotes(made, edit, own)
+                // The lines of the change's other files say nothing of this one.
+                let has_its_lines = made.terms().credits.iter().any(|it| it.lines.edit == file.0);
+                is_remade || has_its_lines || quotes(made, edit, &BTreeSet::new())
             }),
             Edit::Content { .. } => {
                 let mut created = self.created.iter().flat_map(|file| self.edits_in(*file).first());

@@ -1,4 +1,4 @@
-//! Finds the lines that were moved or only added into the stretches which a decision replaces, where no side shows that.
+//! Reads what a decision on main must know of others' edits, where no side shows it: the lines that they moved or only added.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::slice::from_ref;
@@ -9,7 +9,7 @@ use ogv_core::{
     Contender, Edit, EditId, Exchanged, OpId, Result, Signed, Wanted, WantedConflicts, split_lines,
 };
 use ogv_edit::{
-    Arrivals, Decision, Draft, Exchange, SCAFFOLD_LABEL, Sign, later_movers, later_writers, texts_taken_over,
+    Decision, Draft, SCAFFOLD_LABEL, Step, later_writers, movers_to_trace, other_edits_of_rivals,
 };
 
 use crate::Snapshot;
@@ -17,6 +17,14 @@ use crate::decide::contenders;
 use crate::reading::Reading;
 use crate::trace::{TracedHunk, Tracer};
 use crate::undone_paths::deletes;
+
+/// An edit may reach a reader so much later than one with a later stamp.
+const UNDER_WAY_MS: u64 = 1000;
+/// So many of a rival's other edits are traced, the nearest in time.
+const SERIES: usize = 16;
+
+/// Some edits that may have the two ends of a move.
+type Work<'a> = BTreeMap<EditId, &'a Edit>;
 
 impl Snapshot {
     /// As a rule nobody else has written there and the rival has changed one file, and then this reads nothing.
@@ -26,90 +34,88 @@ impl Snapshot {
         reading: &Reading,
         decision: &Decision,
     ) -> Result<()> {
-        if !contenders(reading).any(|(source, it)| !it.in_tree && *decision == Decision::Keep(source.edit)) {
+        let kept =
+            contenders(reading).find(|(source, it)| !it.in_tree && *decision == Decision::Keep(source.edit));
+        let (case, keeps) = (reading.case(), kept.is_some());
+        if !keeps && !matches!(decision, Decision::All | Decision::Merge(_)) {
             return Ok(());
         }
-        let later = BTreeSet::from_iter(
-            reading.case().files().flat_map(|(view, it)| &later_writers(view, it) | &later_movers(view, it)),
-        );
-        let rivals = contenders(reading).filter(|(_, it)| it.in_tree && it.claimed);
-        let writers = &later | &rivals.map(|(source, _)| source.edit).collect();
-        let operations = self.operations_for(reading, writers.iter().map(|it| it.op).collect()).await?;
-        let edit_of = |writer: &EditId| operations[&writer.op].op.edits().get(writer.index as usize);
-        let mut changes = Vec::new();
-        for (op, signed) in &operations {
-            let own = writers.iter().filter(|it| it.op == *op);
-            let own = own.filter_map(|it| Some((*it, edit_of(it).filter(|edit| adds(edit))?.file(*it))));
-            let own = Vec::from_iter(own);
-            if own.is_empty() {
-                continue;
-            }
-            let change = match signed.op.is_claimed() {
-                true => self.change_with(signed.clone()).await?.operations,
-                false => vec![signed.clone()],
-            };
-            let edits = Vec::from_iter(change.iter().flat_map(|it| it.op.edits()).filter(|it| is_source(it)));
-            if !matches!(edits[..], [only] if only.hunks().len() == 1) {
-                changes.push((own, change));
-            }
-        }
-        let inserting = later.iter().filter_map(|it| Some((*it, edit_of(it).filter(|edit| inserts(edit))?)));
-        let inserting = BTreeMap::from_iter(inserting);
-        let scaffolds = match inserting.is_empty() {
-            true => BTreeMap::new(),
-            false => Box::pin(self.scaffolds_under(reading, decision)).await?,
+        let later = case.files().filter(|_| keeps).flat_map(|(view, it)| later_writers(view, it));
+        let later = BTreeSet::from_iter(later);
+        let writers = &later | &movers_to_trace(&case, keeps);
+        let series = match kept {
+            Some((kept, _)) => self.unseen_series(draft, reading, kept.edit.op).await?,
+            None => Vec::new(),
         };
-        let scaffolding = scaffolds.values().flat_map(numbered).filter(|(_, it)| !it.hunks().is_empty());
-        let scaffolding = BTreeMap::from_iter(scaffolding);
-        let mut wanted = BTreeMap::from_iter(inserting.iter().chain(&scaffolding).map(|(id, it)| (*id, *it)));
-        for (own, change) in &changes {
-            let is_wanted =
-                |(id, edit): &(EditId, &Edit)| is_source(edit) || own.iter().any(|it| it.0 == *id);
-            wanted.extend(change.iter().flat_map(numbered).filter(is_wanted));
+        let ops = writers.iter().chain(series.iter().flatten()).map(|it| it.op);
+        let operations = self.operations_for(reading, ops.collect()).await?;
+        let edit_of = |id: &EditId| Some((*id, operations[&id.op].op.edits().get(id.index as usize)?));
+        let mut changes = BTreeMap::new();
+        for op in BTreeSet::from_iter(writers.iter().map(|it| it.op)) {
+            let change = match operations[&op].clone() {
+                signed if signed.op.is_claimed() => self.change_with(signed).await?.operations,
+                signed => vec![signed],
+            };
+            changes.insert(op, change);
         }
-        let traced = Box::pin(self.hunks_and_deletes(wanted)).await?;
+        let changes = changes.iter().map(|(op, change)| (*op, work_of(change)));
+        let changes = BTreeMap::from_iter(changes.filter(|(_, work)| may_move(work)));
+        let series = Vec::from_iter(series.iter().map(|it| Work::from_iter(it.iter().filter_map(edit_of))));
+        let inserting = Work::from_iter(later.iter().filter_map(edit_of).filter(|(_, edit)| inserts(edit)));
+        let scaffolds = match inserting.is_empty() {
+            true => Vec::new(),
+            false => Vec::from_iter(Box::pin(self.scaffolds_under(reading, decision)).await?.into_values()),
+        };
+        let scaffolding = work_of(&scaffolds);
+        let wanted = changes.values().chain(&series).chain([&inserting, &scaffolding]).flatten();
+        let steps = self.steps_of(wanted.map(|(id, edit)| (*id, *edit)).collect()).await?;
 
-        let met =
-            BTreeSet::from_iter(scaffolding.keys().flat_map(|it| &traced[it]).flat_map(|it| &it.removed));
+        let met = scaffolding.keys().flat_map(|it| &steps[it].hunks).flat_map(|[removed, _]| removed);
+        let met = BTreeSet::from_iter(met);
         let named = BTreeSet::from_iter(contenders(reading).filter(|it| it.1.in_tree).map(|it| it.0.author));
         for writer in inserting.keys() {
             // A scaffold names one rival for all the edits of that author's that it has met.
             let is_rivals = named.contains(&operations[&writer.op].op.author);
             let is_new = |text: &&Bytes| !(is_rivals && met.contains(text));
-            for hunk in traced[writer].iter().filter(|it| it.removed.is_empty()) {
-                draft.inserted.entry(*writer).or_default().extend(hunk.added.iter().filter(is_new).cloned());
+            for [_, added] in steps[writer].hunks.iter().filter(|[removed, _]| removed.is_empty()) {
+                draft.inserted.entry(*writer).or_default().extend(added.iter().filter(is_new).cloned());
             }
         }
-        for (own, change) in &changes {
-            let (ids, edits): (Vec<EditId>, Vec<&Edit>) =
-                change.iter().flat_map(numbered).filter(|it| is_source(it.1)).unzip();
-            let sources = Vec::from_iter(ids.iter().map(|it| exchanges(&traced[it])));
-            let added = own.iter().filter_map(|&(writer, file)| Some((writer, file, traced.get(&writer)?)));
-            for (writer, file, hunks) in added {
-                let to = Arrivals::of(&exchanges(hunks));
-                for (edit, mut found) in edits.iter().zip(sources.iter().map(|it| to.signs(it))) {
-                    let from = edit.file(EditId::default());
-                    if from == file {
-                        found.retain(|_, _| later.contains(&writer) && edit.hunks().len() > 1);
-                    } else {
-                        // That one file has a text once says nothing of another.
-                        found.retain(|_, sign| *sign > Sign::Replaced);
-                        found
-                            .values_mut()
-                            .filter(|it| **it == Sign::Swapped)
-                            .for_each(|it| *it = Sign::Traded);
-                        if let Some((_, conflict)) = reading.case().files().find(|it| it.0.file == from) {
-                            texts_taken_over(conflict).for_each(|text| _ = found.remove(text));
-                        }
-                    }
-                    for (text, sign) in found {
-                        let best = draft.moved.entry(writer).or_default().entry(text).or_insert(sign);
-                        *best = sign.max(*best);
-                    }
-                }
+        let steps_of = |work: &Work| Vec::from_iter(work.keys().map(|id| &steps[id]));
+        changes.values().chain(&series).for_each(|work| draft.moves.add(&steps_of(work)));
+        let rivals = contenders(reading).filter(|(_, it)| keeps && it.in_tree && it.claimed);
+        for writer in &later | &rivals.map(|(source, _)| source.edit).collect() {
+            if let Some((own, change)) = steps.get(&writer).zip(changes.get(&writer.op)) {
+                draft.moves.add_brought(&case, (own, later.contains(&writer)), &steps_of(change));
             }
         }
         Ok(())
+    }
+
+    /// Each rival with its author's other edits of the file that the author of `kept` may not have seen, if it has such.
+    async fn unseen_series(&self, draft: &Draft, reading: &Reading, kept: OpId) -> Result<Vec<Vec<EditId>>> {
+        let mut series = Vec::new();
+        for (view, conflict) in reading.case().files() {
+            let all = other_edits_of_rivals(draft, view, conflict);
+            if all.is_empty() {
+                continue;
+            }
+            let held = self.operations_for(reading, [kept].into()).await?;
+            let own = numbered(&held[&kept]).filter(|(id, edit)| edit.file(*id) == view.file);
+            let read = own.flat_map(|(_, edit)| {
+                edit.terms().after.iter().copied().chain(edit.spends().map(|it| it.edit))
+            });
+            let read = BTreeSet::from_iter(read);
+            let known = view.sources.iter().filter(|it| read.contains(&it.edit));
+            let last = known.map(|it| it.stamp).max().unwrap_or_default();
+            for (rival, mut others) in all {
+                others.retain(|it| !read.contains(&it.edit) && it.stamp + UNDER_WAY_MS >= last);
+                others.sort_by_key(|it| it.stamp.abs_diff(rival.stamp));
+                let near = others.iter().take(SERIES).chain([&rival]).map(|it| it.edit);
+                series.extend((!others.is_empty()).then(|| near.collect()));
+            }
+        }
+        Ok(series)
     }
 
     /// The scaffold that a kept edit of Git's is built on, if it has one.
@@ -129,6 +135,11 @@ impl Snapshot {
         let mut operations = self.by_id(under.into_iter().collect()).await?;
         operations.retain(|_, it| it.op.labels.contains_key(SCAFFOLD_LABEL));
         Ok(operations)
+    }
+
+    pub(crate) async fn steps_of(&self, edits: Work<'_>) -> Result<BTreeMap<EditId, Step>> {
+        let traced = Box::pin(self.hunks_and_deletes(edits.clone())).await?;
+        Ok(traced.into_iter().map(|(id, hunks)| (id, step(id, edits[&id], hunks))).collect())
     }
 
     /// The hunks of each edit, in one call to each node that has any of their files. A delete has one, which removes all of
@@ -175,9 +186,18 @@ fn numbered(signed: &Signed) -> impl Iterator<Item = (EditId, &Edit)> {
     (0..).zip(signed.op.edits()).map(|(index, edit)| (EditId { op: signed.id, index }, edit))
 }
 
-fn adds(edit: &Edit) -> bool {
-    matches!(edit, Edit::Create { content: Some(_), .. })
-        || edit.hunks().iter().any(|it| !it.lines.is_empty())
+/// The edits by which lines may have left or come.
+pub(crate) fn work_of(operations: &[Signed]) -> Work<'_> {
+    let has_lines = |edit: &Edit| {
+        !edit.hunks().is_empty() || deletes(edit) || matches!(edit, Edit::Create { content: Some(_), .. })
+    };
+    operations.iter().flat_map(numbered).filter(|(_, edit)| has_lines(edit)).collect()
+}
+
+/// Whether it writes lines, and changes more than one place.
+fn may_move(work: &Work) -> bool {
+    work.values().any(|edit| edit.pieces().next().is_some())
+        && (work.len() > 1 || work.values().any(|edit| edit.hunks().len() > 1))
 }
 
 /// Whether it has a hunk that removes nothing, and so spends only one gap.
@@ -186,11 +206,10 @@ fn inserts(edit: &Edit) -> bool {
         || edit.hunks().iter().any(|it| it.spends.iter().map(|span| span.count).sum::<u32>() <= 1)
 }
 
-/// Whether lines may have left by it.
-fn is_source(edit: &Edit) -> bool {
-    !edit.hunks().is_empty() || deletes(edit)
-}
-
-fn exchanges(hunks: &[TracedHunk]) -> Vec<Exchange<'_>> {
-    hunks.iter().map(|it| Exchange::new(&it.removed, &it.added)).collect()
+pub(crate) fn step(id: EditId, edit: &Edit, hunks: Vec<TracedHunk>) -> Step {
+    Step {
+        edit: id,
+        file: edit.file(id),
+        hunks: hunks.into_iter().map(|it| [it.removed, it.added]).collect(),
+    }
 }

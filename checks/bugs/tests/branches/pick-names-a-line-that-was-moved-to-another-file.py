@@ -2,8 +2,6 @@
 Wrong: after the pick, that line is still there, and the result does not say so. Right: it quotes it, or the pick is refused.
 CONTROL=1 moves it within its file."""
 
-# Known issue: If a pick removes a line that the branch has moved to another file, the line stays there, and the result does not say so. Remove it by hand. [wrong answer]
-
 from desk import *
 
 main = up()

@@ -2,8 +2,6 @@
 Wrong: the moved line stays, and the result does not say so. Right: it quotes it, or the undo is refused.
 CONTROL=1 moves it within its file."""
 
-# Known issue: The undo of a branch's work, merged or not, follows no move to another file. So a moved line can stay or come back, and the result does not say so. Remove it by hand. [wrong answer]
-
 from desk import *
 
 main, wrong = up(), []

@@ -1,8 +1,6 @@
 """B's held edit is kept, and C moves one of its lines. The keep is undone, which leaves that line, and B's edit is kept again.
 Wrong: the line is there twice, and the keep does not say so. Right: it is there once, or the keep is refused. CONTROL=1: C moves nothing."""
 
-# Known issue: If you keep an edit, someone moves one of its lines, and you undo the keep and keep it again, that line can be there twice, and the second keep does not say so. Remove one by hand. [wrong answer]
-
 from story import *
 
 A, B, C, D = start("ABCD")

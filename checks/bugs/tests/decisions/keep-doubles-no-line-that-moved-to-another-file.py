@@ -1,8 +1,6 @@
 """A moves a line to another file. B's stale edit of the line above it is kept.
 Wrong: both files have the line, and nothing says so. Right: one has it, or the keep is refused. CONTROL=1: A moves it within the file."""
 
-# Known issue: If a rival moved a line to another file, and the side that you keep has it too, both files have it, and the result does not say so. The same goes for `--all`, if each side moved it to another file. Remove one by hand. [wrong answer]
-
 from story import *
 
 A, B, C = start("ABC")

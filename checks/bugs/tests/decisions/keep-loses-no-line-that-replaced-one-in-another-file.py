@@ -1,8 +1,6 @@
 """A moves a line to another file, in place of one there, and writes a new one where it was. B's stale edit of the replaced line is kept.
 Wrong: neither file has the moved line. Right: one has it, or the keep is refused. CONTROL=1: A writes nothing where it was."""
 
-# Known issue: If a rival moved a line to another file in place of one there, and wrote a new line where it was, that passes for two rewrites, and a keep against it removes the line. The result counts it under `removed` as the rival's: undo the keep, and give the merged file. [lost work]
-
 from story import *
 
 A, B, C = start("ABC")

@@ -1,8 +1,6 @@
 """A cuts a line in one edit, and pastes it elsewhere in the next. B's stale insertion at that place is kept.
 Wrong: the line is nowhere. Right: it is there once, or the keep is refused. CONTROL=1: A moves it in one edit."""
 
-# Known issue: On main, if a rival cut a line in one edit and pasted it in the next, keeping a held edit against the paste removes the line. The result counts it under `removed` as the rival's: undo the keep, and give the merged file. [lost work]
-
 from story import *
 
 A, B, C = start("ABC")

@@ -2,8 +2,6 @@
 B's edit is kept with `--all`, and that is undone. D is undone, B's edit is kept, and then C's change with `--all`.
 Wrong: C's line is below 3. Right: it is above, as C wrote it. CONTROL=1 leaves out the first decision and its undo."""
 
-# Known issue: If you undo a decision and decide again, a held insertion beside it that is kept later can stand a line too low. Move it by hand. [wrong answer]
-
 from story import *
 
 A, B, C, D, E = start("ABCDE")

@@ -1,4 +1,3 @@
-# Known issue: If people have moved a line, and have then reordered the lines around it, keeping a commit that rewrites that line can leave the old one beside the new. Compare the file with Git's, or give the merged file. [wrong answer]
 """Ada moves `6` up, and then reorders the lines around it and others. Cy changes the first line and the last. Gil rewrites `6`, which is held.
 Wrong: keeping his side leaves `6`. Right: it is gone, or that is refused."""
 

@@ -2,8 +2,6 @@
 Wrong: the line is there twice, with no conflict and no remark. Right: it is there once, or one of those tells.
 CONTROL=1: C signs after the keep."""
 
-# Known issue: If an undo restores a line while someone else moves or types it in elsewhere in the file, and neither has seen the other, the line is there twice, in silence. Remove one by hand. [wrong answer]
-
 from story import *
 
 A, B, C, D = start("ABCD")

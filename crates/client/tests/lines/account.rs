@@ -72,9 +72,10 @@ fn the_ended_stories_of_lists_pass() {
     replay(true, include_str!("ended-stories.jsonl"));
 }
 
-/// A kept side has a line that a rival has put in too, by a decision or after a race, and that has been moved since.
+/// A kept side has a line that a rival has put in too, or its base has one from after it, and that has been moved. Or
+/// a move is redone whose new place has been changed.
 #[test]
-fn so_do_those_of_lines_that_both_sides_bring() {
+fn so_do_those_of_moved_lines() {
     replay(false, include_str!("moved-stories.jsonl"));
 }
 

@@ -12,6 +12,7 @@ mod exchanges;
 mod guards;
 mod lists;
 mod lost_undos;
+mod main_and_branch;
 mod model;
 mod moved;
 mod notes;

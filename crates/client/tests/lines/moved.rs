@@ -177,7 +177,7 @@ async fn play(world: &World, random: &mut TestRng) -> Option<Result<Fate, String
     )
 }
 
-fn changed(text: &str, who: char, random: &mut TestRng) -> String {
+pub fn changed(text: &str, who: char, random: &mut TestRng) -> String {
     let mut lines = Vec::from_iter(text.split(' ').map(str::to_owned));
     for number in 0..random.random_range(1..=3) {
         let (at, new) = (random.random_range(0..lines.len()), format!("{who}{number}"));

@@ -438,3 +438,19 @@ fn a_decision_that_is_made_again_takes_no_half_of_a_change_that_is_held_under_it
         assert_eq!((refusal, &*world.tree().await), (Some(Code::Ambiguous), "f: 1 2 | g: a@A | h: a@A e@E"));
     })
 }
+
+#[test]
+fn a_new_file_whose_lines_a_merge_by_hand_leaves_out_has_not_landed() {
+    for (merged, has_landed) in [("a", false), ("a c", false), ("a b", true)] {
+        run(async |world| {
+            let [f] = world.start_with([("f", "1 2")]).await;
+            let plan = world.plan('B', [put(&f, "1 b 2"), create("n", lines("b"))]).await;
+            let parcel = world.by('B').sign(plan, "").unwrap();
+            world.land('A', [create("n", lines("a"))]).await;
+            let op = world.by('B').deliver(&parcel).await.unwrap().op;
+            world.decide('C', Choice::File(lines(merged).into())).await;
+            assert_eq!((world.text("f").await, world.text("n").await), (lines("1 b 2"), lines(merged)));
+            assert_eq!(world.by('B').outcome(op).await.unwrap().held, !has_landed, "{merged}");
+        })
+    }
+}

@@ -14,9 +14,11 @@
 //! | `moved` | The lines that one side of a three-way merge has only moved |
 //! | `net` | A laid branch as edits of main, and the check that they are just that |
 //! | `undo` | Which edits an undo of some works gives up |
+//! | `duel` | Main's rules for a keep and for keeping all, put to whole versions |
 //! | `sides` | Three-way merges: deciding stuck edits, and taking a change from elsewhere |
 
 mod base;
+mod duel;
 mod effect;
 mod fit;
 mod late;

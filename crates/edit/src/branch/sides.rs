@@ -7,8 +7,9 @@ use bytes::Bytes;
 use ogv_core::{Edit, EditId, Entry, Error, FileView, Hash, Mode, OpId, Result, error, split_lines};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::duel::Duel;
 use super::lay::have_same_lines;
-use super::moved::{miscounted, taken_back};
+use super::moved::miscounted;
 use super::net::differences;
 use super::{Base, Branch, Needs, WorkEdit};
 use crate::line::{
@@ -18,6 +19,7 @@ use crate::lookalikes::Count;
 use crate::merge::{Equal, merge_changes, merge_identified};
 use crate::newcomers::{inserted, with_newcomers};
 use crate::swaps::{takes_in_an_edit, with_moves_joined};
+use crate::tally::balance;
 use crate::{Change, Draft, Grain, Left, diff, is_binary, is_blob, miscounts};
 
 /// A change to one file, as two whole versions of it. `None` is a file that was never created.
@@ -230,7 +232,8 @@ impl Sides {
         let staying = id_set(&result);
         let taken = FxHashSet::from_iter(all[2].iter().filter(|it| !is_in(&staying, it)).map(Line::bare));
         count.missed.extend(missed.filter(|it| !taken.contains(it.bare())).map(|it| &it.text[..]));
-        count.remarks(&now.last_entry.path)
+        let path = &now.last_entry.path;
+        count.remarks(path).into_iter().chain(count.missed_elsewhere(path)).collect()
     }
 
     /// Whether this change, which is a decision's, does anything that none of the `held` ones did.
@@ -257,26 +260,7 @@ impl Sides {
     /// in ours and in the file `now`.
     pub fn stretches(&self, now: Option<&FileView>) -> Vec<[std::ops::Range<usize>; 3]> {
         let [base, ours, theirs] = [self.base.as_ref(), self.ours.as_ref(), now].map(lines);
-        let changes = [&ours, &theirs].map(|side| diff(base.iter(), side.iter()));
-        let mut all = Vec::from_iter(changes.iter().flatten().map(|it| it.before.clone()));
-        all.sort_by_key(|at| at.start);
-        all.dedup_by(|next, last| {
-            let touches = next.start <= last.end;
-            last.end = if touches { last.end.max(next.end) } else { last.end };
-            touches
-        });
-        let stretch = |at: std::ops::Range<usize>| {
-            let [ours, theirs] = changes.each_ref().map(|side| {
-                let from = side.partition_point(|it| it.before.end < at.start);
-                let to = side.partition_point(|it| it.before.start <= at.end);
-                let place = |count: usize, line| {
-                    side[..count].last().map_or(line, |it| it.after.end + line - it.before.end)
-                };
-                (place(from, at.start)..place(to, at.end), from < to)
-            });
-            ours.1.then_some([at, ours.0, theirs.0])
-        };
-        all.into_iter().filter_map(stretch).collect()
+        stretches([&base, &ours, &theirs])
     }
 
     /// The stretches of the file `now` in which it has had another change too.
@@ -358,12 +342,16 @@ impl Draft {
                     .with_hint("give the merged file, or drop the edit")
             })
         };
-        let in_place_of_rival = |[base, ours, theirs]: [Vec<_>; 3]| {
-            let merged = kept([base.clone(), ours.clone(), theirs.clone()], &OnClash::Ours)?;
-            match taken_back([&base, &ours, &theirs, &merged]) {
-                Some(theirs) => kept([base, ours, theirs], &OnClash::Ours),
-                None => Ok(merged),
-            }
+        let mut staying = FxHashSet::default();
+        let mut in_place_of_rival = |[base, ours, theirs]: [Vec<_>; 3]| {
+            let by_records = kept([base.clone(), ours.clone(), theirs.clone()], &OnClash::Ours)?;
+            let Some(file) = now.filter(|_| !moves_records([&base, &ours, &theirs])) else {
+                return Ok(by_records);
+            };
+            let (mut merged, moved) = Duel::new(file, [&base, &ours, &theirs]).keep()?;
+            staying.extend(moved);
+            finish_all_but_the_last(&mut merged);
+            Ok::<_, Error>(merged)
         };
         let merged = match on_clash {
             OnClash::Given(bytes) => {
@@ -413,6 +401,19 @@ impl Draft {
                 finish_all_but_the_last(&mut merged);
                 merged
             }
+            OnClash::Both
+                if has_lines
+                    && base.is_some()
+                    && let Some(file) = now =>
+            {
+                let [base, ours, theirs] = all.map(lines);
+                if moves_records([&base, &ours, &theirs]) {
+                    return Err(clash("the two sides change the same lines"));
+                }
+                let mut merged = Duel::new(file, [&base, &ours, &theirs]).keep_all()?;
+                finish_all_but_the_last(&mut merged);
+                merged
+            }
             _ => Some(all)
                 .filter(|_| has_lines)
                 .and_then(|all| merged(all.map(lines), on_clash))
@@ -422,6 +423,10 @@ impl Draft {
             let [read, wanted, now] = all.map(|view| view.map_or(&[][..], |it| &it.lines.text));
             if let Some(fault) = miscounts([read, wanted, now, &join(&merged)]).first() {
                 return Err(fault.refusal(&last.path));
+            }
+            if let Some(view) = all[2] {
+                let [read, wanted, now] = all.map(lines);
+                self.tally.add(view, balance(&read, &wanted), balance(&now, &merged), |_| false);
             }
         }
         let is_path = matches!(&merged[..], [only] if only.is_unfinished() && only.blob.is_none());
@@ -443,6 +448,11 @@ impl Draft {
         };
         self.set_entry(now, Some(name))?;
         self.account_for(now, base, &merged);
+        staying = &staying & &id_set(&merged);
+        self.name_staying(
+            now,
+            line_ids(now, &now.lines).zip(0..).filter(|it| staying.contains(&it.0)).map(|it| it.1).collect(),
+        );
         let replacements = differences(now, self.file(now), &merged);
         self.replace(now, replacements, &[])
     }
@@ -497,10 +507,41 @@ impl Draft {
     }
 }
 
+/// As [`Sides::stretches`].
+pub(super) fn stretches([base, ours, theirs]: [&[Line]; 3]) -> Vec<[std::ops::Range<usize>; 3]> {
+    let changes = [ours, theirs].map(|side| diff(base.iter(), side.iter()));
+    let mut all = Vec::from_iter(changes.iter().flatten().map(|it| it.before.clone()));
+    all.sort_by_key(|at| at.start);
+    all.dedup_by(|next, last| {
+        let touches = next.start <= last.end;
+        last.end = if touches { last.end.max(next.end) } else { last.end };
+        touches
+    });
+    let stretch = |at: std::ops::Range<usize>| {
+        let [ours, theirs] = changes.each_ref().map(|side| {
+            let from = side.partition_point(|it| it.before.end < at.start);
+            let to = side.partition_point(|it| it.before.start <= at.end);
+            let place = |count: usize, line| {
+                side[..count].last().map_or(line, |it| it.after.end + line - it.before.end)
+            };
+            (place(from, at.start)..place(to, at.end), from < to)
+        });
+        ours.1.then_some([at, ours.0, theirs.0])
+    };
+    all.into_iter().filter_map(stretch).collect()
+}
+
 fn counts(lines: &[Line]) -> FxHashMap<LineId, u32> {
     let mut counts = FxHashMap::default();
     ids(lines).for_each(|id| *counts.entry(id).or_default() += 1);
     counts
+}
+
+/// Whether one side has moved records among others like them, so that the other's change might end up in the wrong one.
+fn moves_records(all @ [base, ours, theirs]: [&[Line]; 3]) -> bool {
+    let changes = [ours, theirs].map(|side| diff(base.iter(), side.iter()));
+    let texts = all.map(|lines| Vec::from_iter(lines.iter().map(|line| &line.text[..])));
+    with_moves_joined(&texts, &changes) != changes
 }
 
 fn merged<'a>([base, ours, theirs]: [Vec<Line<'a>>; 3], on_clash: &OnClash) -> Option<Vec<Line<'a>>> {

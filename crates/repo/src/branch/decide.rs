@@ -91,6 +91,7 @@ impl Client {
             (Code::Ambiguous, None) => error.with_hint("keep one side, or give the merged file"),
             _ => error,
         })?;
+        Box::pin(self.tally(&contest, &mut draft)).await?;
         contest.note_treatments(&choice, &dropped, &mut draft);
         if seen.sight == Sight::Outline {
             contest.refuse_unseen_lines(seen, &draft)?;

@@ -20,6 +20,7 @@ mod log;
 mod merge;
 mod merged_log;
 mod merged_work;
+mod moved_lines;
 mod pick;
 mod placing;
 mod protect;

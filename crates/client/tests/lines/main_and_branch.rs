@@ -1,0 +1,152 @@
+//! The same edits and the same decision give the same files on main and on a branch.
+//!
+//! `OGV_CASES` and `OGV_SEED` make a longer run of the random stories.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use ogv_client::{Choice, Client};
+use ogv_core::Code;
+use proptest::prelude::*;
+use proptest::test_runner::{RngAlgorithm, TestRng};
+
+use crate::moved::changed;
+use crate::story::*;
+use crate::world::World;
+
+/// In a text, `|` parts the files `f`, `g` and `h`.
+#[derive(Debug)]
+struct Story<'a> {
+    base: &'a str,
+    /// A's changes, each on the one before.
+    rivals: &'a [&'a str],
+    /// B's, made on the base.
+    held: &'a str,
+    keeps_all: bool,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+enum End {
+    NoConflict,
+    Refused,
+    /// The files, and whether the result has a remark.
+    Decided(String, bool),
+}
+
+const PATHS: [&str; 3] = ["f", "g", "h"];
+
+impl Story<'_> {
+    /// On main, and on a branch.
+    fn ends(&self) -> [End; 2] {
+        [false, true].map(|on_branch| {
+            let mut end = End::NoConflict;
+            run(async |world| end = self.play(&world, on_branch).await);
+            end
+        })
+    }
+
+    async fn play(&self, world: &World, on_branch: bool) -> End {
+        let mut texts = self.base.split('|').chain(std::iter::repeat(""));
+        world.start_with(PATHS.map(|path| (path, texts.next().unwrap()))).await;
+        if on_branch {
+            world.by('A').start_branch("b", None, "").await.unwrap();
+        }
+        let client = async |who| {
+            world.clock.fetch_add(1, Relaxed);
+            world.now().await;
+            if on_branch { world.by(who).on_branch("b").unwrap() } else { world.by(who).clone() }
+        };
+        let read = async |client: &Client| {
+            let views = futures::future::try_join_all(PATHS.map(|path| client.read_path(path))).await;
+            Vec::from_iter(views.unwrap().into_iter().map(Arc::new))
+        };
+        let land = async |client: &Client, views: &[_], texts: &str| {
+            let changes = views.iter().zip(texts.split('|')).map(|(view, words)| put(view, words));
+            client.land(client.plan(changes.collect()).await.unwrap(), "").await.unwrap()
+        };
+        let base = read(&client('B').await).await;
+        for texts in self.rivals {
+            let own = client('A').await;
+            land(&own, &read(&own).await, texts).await;
+        }
+        let held = land(&client('B').await, &base, self.held).await;
+        let [conflict] = &held.met[..] else { return End::NoConflict };
+        let (decider, choice) = (client('C').await, if self.keeps_all { Choice::All } else { keep("B") });
+        let sides = decider.sides(&conflict.seen).await.unwrap();
+        match decider.choose(&sides.seen, choice, "").await {
+            Ok(decided) => {
+                let views = read(&client('C').await).await;
+                let texts = views.iter().take(self.base.split('|').count());
+                let texts =
+                    texts.map(|it| String::from_utf8_lossy(it.lines.text.trim_ascii()).replace('\n', " "));
+                End::Decided(Vec::from_iter(texts).join("|"), !decided.left.is_empty())
+            }
+            Err(error) if error.code == Code::Ambiguous => End::Refused,
+            Err(error) => panic!("{self:?}: {error}"),
+        }
+    }
+}
+
+#[test]
+fn half_of_a_move_between_files_or_edits_is_refused() {
+    for (base, rivals, held, keeps_all) in [
+        ("0 old 1|5 x 6", &["0 x 1|5 new 6"][..], "0 b 1", false),
+        ("0 allow 1|5 deny 6", &["0 deny 1|5 allow 6"], "0 b 1", false),
+        ("0 old x 1 2|5 6", &["0 old 1 2|5 x 6"], "0 b x 1 2", false),
+        ("0 x 1 2 3|5|7", &["0 1 2 3|5 x|7"], "0 1 2 3|5|7 x", true),
+        ("0 x 1 2 3|5|7", &["0 1 2 3|5 x|7"], "0 1 2 3|5|7 x", false),
+        ("0 x 1 2 3|5", &["0 1 2 3|5 x"], "0 1 2 3 x", true),
+        ("0 x 1 2 3|5", &["0 1 2 3 x|5"], "0 1 2 3|5 x", true),
+        ("0 1 2 3 x 4", &["0 1 2 3 4", "0 x 1 2 3 4"], "0 b 1 2 3 x 4", false),
+        ("0 1 2 3 x 4", &["0 x 1 2 3 x 4", "0 x 1 2 3 4"], "0 b 1 2 3 x 4", false),
+        (
+            "0 1 2 3 x 4 5 6",
+            &["0 1 2 3 a 4 5 6", "0 1 2 3 a 4 5 6 7", "0 x 1 2 3 a 4 5 6 7"],
+            "0 b 1 2 3 x 4 5 6",
+            false,
+        ),
+    ] {
+        let story = Story { base, rivals, held, keeps_all };
+        assert_eq!(story.ends(), [End::Refused, End::Refused], "{story:?}");
+    }
+}
+
+#[test]
+fn a_line_that_may_be_in_both_files_by_chance_is_named() {
+    for (base, rival, held, kept) in [
+        ("0 f(1) 1|5 f(2) 6", "0 f(2) 1|5 f(3) 6", "0 f(4) 1", "0 f(4) 1|5 f(3) 6"),
+        ("0 old 1 2 else|5 else 6", "0 else 1 2 else|5 new 6", "0 b 1 2 else", "0 b 1 2 else|5 new 6"),
+    ] {
+        let story = Story { base, rivals: &[rival], held, keeps_all: false };
+        assert_eq!(story.ends(), [(); 2].map(|()| End::Decided(kept.into(), true)), "{story:?}");
+    }
+}
+
+#[test]
+fn random_stories_end_alike() {
+    const BASE: &str = "a b c d e f g h";
+    let number = |name, usual| std::env::var(name).map_or(usual, |text| text.parse::<u64>().unwrap());
+    let seed = ogv_core::Hash::of(&number("OGV_SEED", 0).to_le_bytes()).0;
+    let (mut random, mut faults, mut decided) =
+        (TestRng::from_seed(RngAlgorithm::ChaCha, &seed), Vec::new(), 0);
+    for _ in 0..number("OGV_CASES", 100) {
+        let [rival, held] = ['A', 'B'].map(|who| changed(BASE, who, &mut random));
+        let story = Story { base: BASE, rivals: &[&rival], held: &held, keeps_all: random.random() };
+        if rival == BASE || held == BASE {
+            continue;
+        }
+        match story.ends() {
+            [End::Decided(main, _), End::Decided(branch, _)] if main == branch => decided += 1,
+            [main, branch] if main == branch => {}
+            [main, branch] => {
+                faults.push(format!("{rival} / {held} / {}: {main:?}, {branch:?}", story.keeps_all))
+            }
+        }
+    }
+    assert!(
+        faults.is_empty() && decided > 20,
+        "{decided} alike, and {} not:\n{}",
+        faults.len(),
+        faults.join("\n")
+    );
+}

@@ -217,7 +217,8 @@ class Author:
         return [f"{mark}.{part}.{number}" for number in range(count)]
 
     def _paths(self) -> list[str]:
-        return [it.path for it in self.repo.ls(self.era) if it.path.endswith((".txt", ".crlf", ".bare"))]
+        in_reach = self.repo if self.repo.complete else self.repo.at(self.repo.token)
+        return [it.path for it in in_reach.ls(self.era) if it.path.endswith((".txt", ".crlf", ".bare"))]
 
     def _state(self, path: str) -> list[tuple[str, str]] | None:
         """Each line, with the operation that it is credited to."""

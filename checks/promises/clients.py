@@ -150,7 +150,8 @@ class Python(Client):
     def read(self) -> dict[str, str]:
         a = self.actor
         a.repo.observe(a.token)
-        paths = [entry.path for entry in a.retry(lambda: a.repo.ls(self.home))]
+        in_reach = a.repo if a.repo.complete else a.repo.at(a.repo.token)
+        paths = [entry.path for entry in a.retry(lambda: in_reach.ls(self.home))]
         found = a.retry(lambda: a.repo.read_many(paths, missing_ok=True))
         self.files = {file.path: file for file in found if file}
         for token in {
@@ -203,9 +204,19 @@ class Python(Client):
 class Web(Client):
     via = "http"
 
+    def files_in_reach(self) -> Any:
+        a = self.actor
+        listing = partial(a.http.call, "list", path=self.home, recursive="true")
+        try:
+            return listing(after=a.token)
+        except Failed as error:
+            if error.code != "unavailable":
+                raise
+            return listing(at=a.token)
+
     def read(self) -> dict[str, str]:
         a = self.actor
-        page = a.retry(lambda: a.http.call("list", path=self.home, recursive="true", after=a.token))
+        page = a.retry(self.files_in_reach)
         files = {
             item["path"]: a.retry(partial(a.http.call, "file", path=item["path"], at=page["token"]))["text"]
             for item in page["items"]

@@ -27,7 +27,7 @@ def attempt(
 
 
 def ask(link: Http) -> None:
-    link.call("list")
+    link.call("tags")
     raise Failed("served", "the key is still served", True)
 
 
@@ -90,7 +90,7 @@ def outsider(owner: Actor, name: str) -> None:
         for node, link in links.items():
             code = "served"
             try:
-                link.call("list")
+                link.call("tags")
             except Failed as error:
                 code = "" if error.retryable else error.code
             if code:

@@ -25,6 +25,7 @@ use crate::batch::Batcher;
 use crate::body::{Room, Unread};
 use crate::contain::{contained, vital};
 use crate::error::Failure;
+use crate::reach::Reach;
 use crate::sending::{HangUp, counted};
 
 /// On a successful response, and on later requests: their connection belongs to a granted key.
@@ -99,9 +100,14 @@ pub async fn admit(
         fail!(BadSignature, "the body does not have the SHA-256 that was signed; sign just what is sent");
     }
     head.extensions.insert(Client::from(client.clone()));
+    let reach = Reach::of(&guard.node, &head.uri);
+    head.extensions.insert(reach);
     let hang_up: HangUp = head.extensions.remove().expect("every request has a connection");
     let mut response = contained(next.run(Request::from_parts(head, bytes.into()))).await?;
     if !is_write {
+        if let Some(Failure(error)) = response.extensions_mut().remove() {
+            return Err(reach.doubting(&client, error).await.into());
+        }
         // A handler may find fault with a request before it has made any call.
         if response.status() == StatusCode::BAD_REQUEST
             && let Err(error) = check_grant().await

@@ -11,6 +11,7 @@ use crate::json::{strings, word};
 
 pub type Answer<T> = Result<Json<T>, Failure>;
 
+#[derive(Clone)]
 pub struct Failure(pub Error);
 
 impl From<Error> for Failure {
@@ -78,6 +79,10 @@ pub fn refusal(code: Code, body: impl Serialize) -> Response {
 
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        refusal(self.0.code, ErrorBody { error: self.0.into() })
+        let absence = (self.0.code == Code::NotFound).then(|| self.clone());
+        let mut response = refusal(self.0.code, ErrorBody { error: self.0.into() });
+        // The guard knows whether that is final.
+        absence.map(|it| response.extensions_mut().insert(it));
+        response
     }
 }

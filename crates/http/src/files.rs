@@ -13,6 +13,7 @@ use utoipa::{IntoParams, ToSchema};
 use crate::error::{Answer, Failure};
 use crate::json::{Credit, Page, Place, Text, word};
 use crate::query::{Caller, Paging, Params, Scope, When, Which, next_on};
+use crate::reach::Lister;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -147,7 +148,7 @@ pub struct Item {
 /// What is in a directory, in byte order of path.
 #[utoipa::path(get, path = "/v1/list", params(Scope, Depth, Paging, When), responses((status = OK, body = Page<Item>)))]
 pub async fn list(
-    Caller(client): Caller,
+    Lister(client): Lister,
     Params(scope): Params<Scope>,
     Params(Depth { recursive }): Params<Depth>,
     Params(paging): Params<Paging>,

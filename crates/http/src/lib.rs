@@ -16,6 +16,7 @@ mod keys;
 mod operations;
 mod outcomes;
 mod query;
+mod reach;
 mod repository;
 mod search;
 mod sending;

@@ -11,7 +11,8 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::error::{Answer, malformed};
 use crate::json::{Credit, Text, word};
-use crate::query::{Caller, Paging, Params, Scope, When, next_on};
+use crate::query::{Paging, Params, Scope, When, next_on};
+use crate::reach::Lister;
 
 /// After this long it answers with what it has.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -97,7 +98,7 @@ struct Skipped {
 /// A change to a file that was found passes this answer's `token` as `at`, and needs no other read.
 #[utoipa::path(get, path = "/v1/search", params(Sought, Scope, Paging, When), responses((status = OK, body = Found)))]
 pub async fn search(
-    Caller(client): Caller,
+    Lister(client): Lister,
     Params(sought): Params<Sought>,
     Params(scope): Params<Scope>,
     Params(paging): Params<Paging>,

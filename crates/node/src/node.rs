@@ -210,6 +210,11 @@ impl Node {
         self.0.news()
     }
 
+    /// Whether it has heard from every replica group within the last second.
+    pub fn is_in_touch(&self) -> bool {
+        self.0.feeds.unheard_for(std::time::Duration::from_secs(1)).is_empty()
+    }
+
     /// Answers for a key that the caller has proved.
     #[ogv_core::boxed]
     pub async fn answer(&self, key: PublicKey, request: Request) -> Result<Response> {

@@ -217,6 +217,7 @@ impl Client {
     #[pyo3(signature = (path = None))]
     fn checkout(&self, path: Option<Place>) -> Job {
         let work = async move |client: ogv_client::Client| {
+            client.require_whole_tree().await?;
             let (mut batches, mut files) = (client.checkout(Place::scope(path)), Vec::new());
             while let Some(batch) = batches.try_next().await? {
                 for file in batch {
@@ -324,10 +325,11 @@ impl Client {
     /// The files within `path`, in byte order. Unless `recursive`, a subdirectory is one entry.
     #[pyo3(signature = (path = None, *, recursive = true))]
     fn ls(&self, path: Option<Place>, recursive: bool) -> Job {
-        self.job(
-            |client| client.list(Place::scope(path), recursive).try_collect::<Vec<_>>(),
-            |py, found| each(py, found, |listed| records::listed(py, listed)),
-        )
+        let work = async move |client: ogv_client::Client| {
+            client.require_whole_tree().await?;
+            client.list(Place::scope(path), recursive).try_collect::<Vec<_>>().await
+        };
+        self.job(work, |py, found| each(py, found, |listed| records::listed(py, listed)))
     }
 
     /// The lines within `paths` that match a regular expression, by path, each with its author. With `fixed` the pattern

@@ -7,5 +7,5 @@ from clusterlab import *
 c = Cluster("--nodes", "9")
 c.fill({f"f{n}": "needle\n" for n in range(200)})
 c.kill("east-3", "west-3", "north-3")
-search = lambda: run("grep", "needle", "--url", c.url(), "--timeout", "5")
+search = lambda: run("grep", "needle", "--at", "now", "--url", c.url(), "--timeout", "5")
 verdict(until(lambda: search()[0] == 0, 60, 1), str(search())[:300])

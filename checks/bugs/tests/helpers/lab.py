@@ -148,6 +148,11 @@ def behind_doors(nodes):
     return [node | {"url": DOORS[node["url"]]} for node in nodes]
 
 
+def in_reach(repo):
+    """What lists and checks out the files that this client can reach, also in a partition."""
+    return repo if repo.complete else repo.at(repo.token)
+
+
 def until_apart(*clients):
     """Waits until the nodes of these confined clients have given up on the other side of a partition."""
     until(lambda: all(it.latest() and not it.complete for it in clients), 60) or unset(

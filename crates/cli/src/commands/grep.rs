@@ -101,6 +101,7 @@ pub async fn print_all(
     cx: &Context,
 ) -> Result<()> {
     let (mut client, mut out) = (cx.read_tree(tree).await?, cx.paged());
+    client.require_whole_tree().await?;
     let (mut from, mut skipped, mut is_empty) = (Some(SearchCursor::default()), Vec::new(), true);
     let has_lines = searching.pattern.is_some() && !searching.files_only;
     let mut items = Vec::new();
@@ -139,11 +140,7 @@ pub async fn print_all(
     if skipped.len() > NAMED && !cx.json {
         output::warn(&format!("nor were {} more files; --json lists them", skipped.len() - NAMED));
     }
-    match is_empty {
-        true if client.is_complete() => Err(NothingFound.into()),
-        true => Err(client.live().doubting(ogv_core::error!(NotFound, "nothing matches")).into()),
-        false => Ok(()),
-    }
+    if is_empty { Err(NothingFound.into()) } else { Ok(()) }
 }
 
 fn without_newline(line: &[u8]) -> &[u8] {

@@ -30,7 +30,9 @@ pub struct Args {
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let scope = cx.scope(args.path.as_deref())?;
-    let client = cx.read_tree(&args.tree).await?.snapshot().await?;
+    let client = cx.read_tree(&args.tree).await?;
+    client.require_whole_tree().await?;
+    let client = client.snapshot().await?;
     let (mut listing, mut out) = (client.list(scope.clone(), !args.shallow), cx.paged());
     let (mut files, mut found) = (Vec::new(), scope.0.is_empty());
     while let Some(Listed { path, file }) = listing.try_next().await? {

@@ -142,6 +142,7 @@ fn a_read_that_may_lack_a_groups_work_says_so() {
     let cluster = Cluster::up(&[]);
     assert_eq!(cluster.at(0).run(&["ls"]).stderr.matches("warning").count(), 0);
     cluster.nodes[1..].iter().for_each(|node| node.signal("KILL"));
-    let ran = cluster.at(0).run(&["ls"]);
+    assert_eq!(cluster.at(0).run(&["ls"]).code, Some(75));
+    let ran = cluster.at(0).run(&["ls", "--at", "now"]);
     assert!(ran.code == Some(0) && ran.stderr.contains("warning: a replica group"), "{ran:?}");
 }

@@ -7,12 +7,12 @@ use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::traits::{IsIdentity, VartimeMultiscalarMul};
 use curve25519_dalek::{EdwardsPoint, Scalar};
-use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes};
+use ed25519_zebra::VerificationKey;
 use rand::{CryptoRng, Rng, RngCore};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha512};
 
-use crate::{PublicKey, Seed};
+use crate::PublicKey;
 
 /// A [`Verifier`] keeps the points of so many keys, at about 200 bytes each.
 const KEPT_POINTS: usize = 28_000;
@@ -45,7 +45,7 @@ pub enum Purpose {
 }
 
 impl Purpose {
-    fn message(self, hash: &[u8; 32]) -> [u8; 40] {
+    pub(crate) fn message(self, hash: &[u8; 32]) -> [u8; 40] {
         let mut message = [0; 40];
         message[..8].copy_from_slice(match self {
             Purpose::Operation => b"ogv1 op:",
@@ -55,34 +55,6 @@ impl Purpose {
         });
         message[8..].copy_from_slice(hash);
         message
-    }
-}
-
-/// A private key. It never leaves its client.
-#[derive(Clone)]
-pub struct SecretKey(SigningKey);
-
-impl SecretKey {
-    pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self(SigningKey::from(seed))
-    }
-
-    pub fn seed(&self) -> [u8; 32] {
-        self.0.into()
-    }
-
-    pub fn public(&self) -> PublicKey {
-        PublicKey(VerificationKeyBytes::from(&self.0).into())
-    }
-
-    /// A seed that nobody without this key can tell from a random one, and that the same fields get again.
-    pub(crate) fn seed_for(&self, fields: &[u8]) -> Seed {
-        let key = blake3::derive_key("ogv 2027-01-05 seed of an operation's salts", &self.seed());
-        Seed(blake3::keyed_hash(&key, fields).as_bytes().as_chunks().0[0])
-    }
-
-    pub fn sign(&self, purpose: Purpose, hash: &[u8; 32]) -> Signature {
-        Signature::from_bytes(&self.0.sign(&purpose.message(hash)).to_bytes())
     }
 }
 

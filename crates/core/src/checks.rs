@@ -263,8 +263,9 @@ impl Operation {
         let ruled =
             self.rule().map(|it| it.paths.len() + it.reviewers.len() + it.tests.len() + it.testers.len());
         let ruled = ruled.or(self.merging().map(|it| it.tests.len()));
-        let labels = self.all_labels();
-        let longest = self.names().chain(labels.iter().flat_map(<[_; 2]>::from)).map(String::len).max();
+        let labels = self.labels.iter().flat_map(<[_; 2]>::from).chain(&self.nonce);
+        let longest = self.names().chain(labels).map(String::len).max();
+        let labels = self.labels.len() + usize::from(self.nonce.is_some());
         let largest = edits.iter().flat_map(Edit::blobs).map(|blob| blob.size).max();
         let listed = self.claim().into_iter().flat_map(|claim| &claim.lists).map(|it| u64::from(it.count));
         let paths = self.paths_read().len().max(self.claim().map_or(0, |claim| claim.moves.len()));
@@ -275,7 +276,7 @@ impl Operation {
             ("files times parents", told as u64, limits::FILES_TIMES_PARENTS as u64),
             ("gaps spent and lines copied", spanned.map(|span| u64::from(span.count)).sum(), limits::SPANNED),
             ("bytes of message", self.message.len() as u64, limits::MESSAGE_BYTES as u64),
-            ("labels", labels.len() as u64, limits::LABELS as u64),
+            ("labels", labels as u64, limits::LABELS as u64),
             ("bytes in a name or label", longest.unwrap_or(0) as u64, limits::NAME_BYTES as u64),
             ("bytes in one file", largest.unwrap_or(0), limits::FILE_BYTES),
             ("listed edits", listed.sum(), limits::LISTED),

@@ -253,9 +253,14 @@ impl Edit {
 
     /// Every operation that this edit refers to, with repeats. Each must be a parent.
     pub fn referenced(&self) -> Vec<OpId> {
-        let mut found: Vec<OpId> = self.blobs().flat_map(|blob| &blob.chunks).copied().collect();
-        self.each_named(|edit| found.push(edit.op));
+        let mut found = Vec::new();
+        self.add_referenced(&mut found);
         found
+    }
+
+    pub(crate) fn add_referenced(&self, found: &mut Vec<OpId>) {
+        found.extend(self.blobs().flat_map(|blob| &blob.chunks));
+        self.each_named(|edit| found.push(edit.op));
     }
 
     /// Reports every edit that this one names, with repeats, in the order in which they are encoded.

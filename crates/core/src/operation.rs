@@ -185,8 +185,9 @@ impl Operation {
     /// its kind: see [`at_level`](Self::at_level).
     pub fn new(repository: OpId, author: OpId, stamp: u64, body: Body, others: &[OpId]) -> Self {
         let mut parents = body.named();
+        parents.reserve(others.len() + 8);
         parents.extend(others);
-        parents.extend(body.written().iter().flat_map(Edit::referenced));
+        body.written().iter().for_each(|edit| edit.add_referenced(&mut parents));
         parents.retain(|parent| *parent != author);
         parents.sort_unstable();
         parents.dedup();

@@ -22,6 +22,8 @@ pub(crate) struct SealedText {
 }
 
 const SALTS_AT_ONCE: usize = 32;
+/// A line's length and its hash.
+const ENTRY_BYTES: usize = 36;
 
 /// Gives each line that it is shown the next salt.
 pub(crate) struct Salter {
@@ -38,7 +40,8 @@ impl Salter {
     /// For an operation of this many lines, which saves deriving salts that no line will use.
     pub fn new(seed: Seed, lines: usize) -> Self {
         let stream = blake3::Hasher::new().update(b"ogv2 sl:").update(&seed.0).finalize_xof();
-        Self { stream, salts: [[0; 32]; SALTS_AT_ONCE], ready: 0..0, lines, entries: Vec::new() }
+        let entries = Vec::with_capacity(ENTRY_BYTES * lines.min(4 * SALTS_AT_ONCE));
+        Self { stream, salts: [[0; 32]; SALTS_AT_ONCE], ready: 0..0, lines, entries }
     }
 
     fn line(&mut self, line: &[u8]) -> Hash {
@@ -58,7 +61,7 @@ impl Salter {
             self.entries.extend((line.len() as u32).to_le_bytes());
             self.entries.extend(hash.0);
         }
-        let lines = (self.entries.len() / 36) as u32;
+        let lines = (self.entries.len() / ENTRY_BYTES) as u32;
         let hash = if lines == 0 { Hash::default() } else { Hash::of(&self.entries) };
         SealedText { lines, is_finished: text.ends_with(b"\n"), hash }
     }

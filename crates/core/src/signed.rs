@@ -73,7 +73,8 @@ impl Operation {
             Format::One => v1::encode(self)?,
             format => {
                 let fields = Fields::of(self)?;
-                let (mut bytes, lines) = (codec::encode(&(format as u8, &fields)), fields.lines()?);
+                let (lines, room) = (fields.lines()?, Vec::with_capacity(self.likely_size()));
+                let mut bytes = codec::append(&(format as u8, &fields), room);
                 let seed = (lines > 0).then(|| seed_for(&bytes));
                 bytes.extend(seed.iter().flat_map(|seed| seed.0));
                 Unsigned { id: fields.id(format, seed, lines), bytes }
@@ -81,6 +82,14 @@ impl Operation {
         };
         check_size(unsigned.bytes.len() + SIGNATURE_BYTES)?;
         Ok(unsigned)
+    }
+
+    /// With its signature. A buffer that has to grow is copied each time.
+    fn likely_size(&self) -> usize {
+        let text = |piece: &Piece| if let Piece::Text(text) = piece { text.len() } else { 0 };
+        let edits = self.body.written().iter().map(|edit| 64 + edit.pieces().map(text).sum::<usize>());
+        let chunk = if let Body::Chunk(bytes) = &self.body { bytes.len() } else { 0 };
+        256 + 40 * self.parents.len() + self.message.len() + edits.sum::<usize>() + chunk
     }
 }
 
@@ -190,7 +199,8 @@ impl<'a> Fields<'a> {
             self.labels.iter().map(|(key, value)| [key, value].map(|it| salter.whole(it.as_bytes())));
         let labels = Vec::from_iter(labels);
         let body = self.body.convert(&mut salter).expect("copying a reference cannot fail");
-        OpId(Hash::of(&codec::encode(&(format as u8, &self.head, message, labels, body))).0)
+        let sealed = (format as u8, &self.head, message, labels, body);
+        OpId(Hash::of(&codec::append(&sealed, Vec::with_capacity(1024))).0)
     }
 }
 

@@ -50,6 +50,7 @@ mod notes;
 mod order;
 mod parting;
 mod parts;
+mod plain;
 mod pool;
 pub mod predict;
 mod recount;

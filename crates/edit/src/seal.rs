@@ -143,9 +143,15 @@ impl Signer {
         };
         let op = op.at_level(about.level);
         op.check_limits()?;
-        let after = BTreeMap::from_iter(after.iter().map(|ack| (ack.op, ack.receipt)));
-        let receipt = |op| receipts.get(op).or(after.get(op)).copied().unwrap_or_default();
-        let receipts = op.parents.iter().map(receipt).collect();
+        let of_parent = |op| receipts.get(op).copied().unwrap_or_default();
+        let mut receipts = Vec::from_iter(op.parents.iter().map(of_parent));
+        for ack in after {
+            if let Ok(at) = op.parents.binary_search(&ack.op)
+                && receipts[at] == Receipt::default()
+            {
+                receipts[at] = ack.receipt;
+            }
+        }
         Ok(Outgoing { signed: op.sign(&self.key)?, receipts })
     }
 }

@@ -12,6 +12,11 @@ impl Draft {
         staying.filter_map(|(id, file)| Some((*id, &file.entry()?.as_ref()?.path)))
     }
 
+    /// Whether the files that have or await its paths may bear on what is signed.
+    pub fn contends_for_paths(&self) -> bool {
+        !self.tolerant.is_empty() || self.restated().next().is_some()
+    }
+
     /// Has a claim keep one of those ahead of the files that wait for its path.
     pub fn keep_ahead(&mut self, file: FileId) {
         if let Some(file) = self.changed.get_mut(&file) {

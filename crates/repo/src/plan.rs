@@ -53,13 +53,21 @@ pub struct Plan {
     pub(crate) too_late: Option<Box<crate::Landed>>,
     /// It has something besides one decision, and so cannot be made again.
     pub(crate) is_mixed: bool,
-    /// A bot's decisions. If they are stale nothing is saved, and the bot looks again.
-    pub(crate) is_routine: bool,
-    pub(crate) is_undo: bool,
+    pub(crate) intent: Intent,
     /// Text that was to be replaced everywhere in a file.
     pub(crate) sweeps: Vec<(FileId, Bytes)>,
     /// The lines that were read of each file that was not read whole.
     pub(crate) windows: BTreeMap<FileId, Range<u32>>,
+}
+
+/// What a plan is for. Any of these may have decisions too.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) enum Intent {
+    #[default]
+    Change,
+    /// A bot's decisions. If they are stale nothing is saved, and the bot looks again.
+    Routine,
+    Undo,
 }
 
 /// A part of a change that is too large to hold in memory, from [`Client::stage`](crate::Client::stage).
@@ -83,7 +91,24 @@ impl Plan {
     /// A plan that leaves no conflict if it cannot land.
     #[doc(hidden)]
     pub fn routine(draft: Draft) -> Self {
-        Self { is_routine: true, ..draft.into() }
+        Self { intent: Intent::Routine, ..draft.into() }
+    }
+
+    pub(crate) fn undo(draft: Draft, summary: String) -> Self {
+        Self { intent: Intent::Undo, summary, ..draft.into() }
+    }
+
+    pub(crate) fn is_undo(&self) -> bool {
+        self.intent == Intent::Undo
+    }
+
+    pub(crate) fn is_routine(&self) -> bool {
+        self.intent == Intent::Routine
+    }
+
+    /// Whether it leaves no conflict if it cannot land.
+    pub(crate) fn withdraws(&self) -> bool {
+        self.is_routine() || !self.decides.is_empty()
     }
 
     /// Whether landing it would change nothing, and has no result to give.
@@ -94,8 +119,8 @@ impl Plan {
     /// A change to one file goes alone in any case. So it has no need to give up its claim, which keeps its name and
     /// its lines together, and keeps it from splitting another change.
     pub(crate) fn claim_if_lone(&mut self) {
-        let created = self.draft.edits().filter(|edit| matches!(edit, Edit::Create { .. }));
-        if self.each_file && self.staged.is_empty() && self.draft.files().count() + created.count() == 1 {
+        let created = || self.draft.edits().filter(|edit| matches!(edit, Edit::Create { .. })).count();
+        if self.each_file && self.staged.is_empty() && self.draft.files().count() + created() == 1 {
             (self.each_file, self.draft.claiming.each_file) = (false, false);
         }
     }

@@ -1,6 +1,6 @@
 //! What a client and its clones remember of their writes.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
@@ -13,7 +13,8 @@ use crate::Parcel;
 
 pub(crate) struct Session {
     pub(crate) signers: Arc<Signers>,
-    pub(crate) previous: Arc<Mutex<Previous>>,
+    /// Its last acknowledged operation.
+    pub(crate) previous: Arc<Mutex<Option<Ack>>>,
     pub(crate) outbox: Arc<Outbox>,
     /// Those of [`Client::apart_for`](crate::Client::apart_for), by their requests.
     pub(crate) outboxes: Arc<Mutex<BTreeMap<Hash, Arc<Outbox>>>>,
@@ -42,9 +43,6 @@ impl Signers {
         std::iter::successors(Some(self), |it| it.next.get().map(Box::as_ref)).last().unwrap_or(self)
     }
 }
-
-/// The last acknowledged operation of a session, and the files that it changed.
-pub(crate) type Previous = Option<(Ack, BTreeSet<FileId>)>;
 
 /// The changes of one session that were sent and never answered.
 #[derive(Default)]

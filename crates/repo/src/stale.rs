@@ -11,21 +11,20 @@ use crate::{Client, Landed, Plan};
 const TRIES: usize = 4;
 
 impl Client {
-    /// What the node is to do if the plan is stale, and a copy of the plan if it could then be made again.
-    pub(crate) fn provide_for_staleness(&self, plan: &Plan, tries: usize) -> (IfStale, Option<Plan>) {
+    /// What the node is to do if the plan is stale, and whether the plan could then be made again.
+    pub(crate) fn provide_for_staleness(&self, plan: &Plan, tries: usize) -> (IfStale, bool) {
+        if !plan.withdraws() && (tries > TRIES || !self.can_remake(plan)) {
+            return (IfStale::Hold, false);
+        }
         // A wide claim is made again by later attempts, which need not send its other files.
         let is_wide = plan.draft.files().nth(64).is_some() || !plan.staged.is_empty();
         let is_claimed = plan.draft.is_claimed(Level::SUPPORTED);
-        let may_refuse =
-            plan.is_routine || !plan.decides.is_empty() || tries < TRIES && self.can_remake(plan);
+        let may_refuse = plan.withdraws() || tries < TRIES;
         // The claim of a parted draft is saved before the rest could be refused.
         let must_be_saved =
             plan.draft.is_tolerant() || plan.draft.is_parted(Level::SUPPORTED) || is_wide && is_claimed;
         let refuses = may_refuse && !must_be_saved;
-        let kept = (refuses
-            || is_claimed && (may_refuse || tries == TRIES && self.can_remake(plan))
-            || !plan.decides.is_empty())
-        .then(|| plan.clone());
+        let kept = refuses || is_claimed || !plan.decides.is_empty();
         (if refuses { IfStale::Refuse } else { IfStale::Hold }, kept)
     }
 
@@ -42,7 +41,7 @@ impl Client {
             if *tries > TRIES || !Box::pin(self.decide_again(&mut plan)).await? {
                 return Box::pin(self.too_late(&plan, stale)).await.map(Break);
             }
-        } else if plan.is_routine || plan.draft.claiming.read.is_some() {
+        } else if plan.is_routine() || plan.draft.claiming.read.is_some() {
             return Box::pin(self.unsaved(stale)).await.map(Break);
         } else if !Box::pin(self.remake(&mut plan, stale)).await? {
             *tries = TRIES + 1;

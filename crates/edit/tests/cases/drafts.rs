@@ -5,7 +5,7 @@ use ogv_core::{Body, Code, Wanted};
 use ogv_edit::{About, Draft};
 use rand::prelude::*;
 
-use crate::story::{check, check_format_1, file, read, signer, text};
+use crate::story::{check, check_format_1, file, read, seal_both_ways, signer, text};
 
 #[test]
 fn a_splice_needs_only_its_own_lines() {
@@ -99,4 +99,36 @@ fn a_small_change_to_a_blob_reuses_its_chunks() {
     let before = chunks(content.clone(), 1);
     content.insert(3 << 20, 0);
     assert_eq!(chunks(content, 2).iter().filter(|id| !before.contains(id)).count(), 1);
+}
+
+#[test]
+fn a_plain_draft_is_signed_as_any_other_would_be() {
+    let (mut s, mut rng, mut plain) = (crate::story::Story::new(1), StdRng::seed_from_u64(9), 0);
+    s.level = ogv_core::Level::SUPPORTED;
+    let ops = ["f", "g"].map(|path| s.create("A", &[], path, "a b c d e f g h"));
+    for round in 0..400 {
+        let (mut draft, views) = (Draft::new(), ["f", "g"].map(|path| read(&s.all, path)));
+        let at = rng.gen_range(0..8);
+        let lines = if round % 100 == 0 { 300_000 } else { rng.gen_range(1..4) };
+        draft.splice(&views[0], at..at + rng.gen_range(0..2), "new\n".repeat(lines)).unwrap();
+        for _ in 0..rng.gen_range(0..3) {
+            match rng.gen_range(0..9) {
+                0 => drop(draft.splice(&views[1], 0..1, "other\n")),
+                1 => draft.create(file(&format!("new{}", rng.r#gen::<u32>())), text("x")).unwrap(),
+                2 => draft.rename(&views[0], "moved".into()).unwrap(),
+                3 => draft.claiming.each_file = true,
+                4 => draft.claiming.always = true,
+                5 => draft.claiming.withdraws = true,
+                6 => draft.wait(views[0].file),
+                7 => draft.enter_lists(|_| true).unwrap(),
+                _ => drop(draft.splice(&views[0], 8..8, "last\n")),
+            }
+        }
+        let position = ogv_core::Position { number: round, ..Default::default() };
+        let receipt = ogv_core::Receipt { position, ..Default::default() };
+        let after = vec![ogv_core::api::Ack { op: ops[rng.gen_range(0..2)], receipt }];
+        let about = About { stamp: round, level: s.level, after, ..About::default() };
+        plain += u32::from(seal_both_ways(draft, &signer("A"), &about).1);
+    }
+    assert!((100..300).contains(&plain), "{plain}");
 }

@@ -65,6 +65,14 @@ pub fn signer(name: &str) -> Signer {
     Signer { repository: OpId([1; 32]), author: OpId(id), key: SecretKey::from_seed(id) }
 }
 
+/// Also says whether the draft is plain. If so, the short way gives the same bytes and receipts.
+pub fn seal_both_ways(draft: Draft, signer: &Signer, about: &About) -> (Sealed, bool) {
+    let (plain, sealed) = (draft.seal_plain(signer, about), draft.seal(signer, about).unwrap());
+    let sent = |it: &Sealed| ogv_core::codec::encode(&(it.op, it.submissions()));
+    let plain = plain.map(|it| assert_eq!(sent(&it.unwrap()), sent(&sealed)));
+    (sealed, plain.is_some())
+}
+
 pub fn everything() -> Wanted {
     Wanted { conflicts: WantedConflicts::All, ..Wanted::default() }
 }
@@ -119,9 +127,8 @@ impl Story {
     pub fn seal(&mut self, author: &str, draft: Draft, after: &[OpId]) -> Sealed {
         let after = after.iter().chain(self.previous.get(author));
         let after = after.map(|&op| Ack { op, receipt: Receipt::default() }).collect();
-        let sealed = draft
-            .seal(&signer(author), &About { stamp: self.stamp, level: self.level, after, ..About::default() })
-            .unwrap();
+        let about = About { stamp: self.stamp, level: self.level, after, ..About::default() };
+        let (sealed, _) = seal_both_ways(draft, &signer(author), &about);
         self.stamp = self.stamp.saturating_add_signed(self.tick);
         self.names.insert(signer(author).author, author.into());
         self.previous.insert(author.into(), sealed.op);

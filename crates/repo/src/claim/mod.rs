@@ -82,7 +82,7 @@ impl Client {
         }
         let Driven { ending: Ending { step, obstacles, receipt, refusal }, reply } = driven;
         refusal.map_or(Ok(()), Err)?;
-        *self.session.previous.lock() = Some((Ack { op: last, receipt }, Default::default()));
+        *self.session.previous.lock() = Some(Ack { op: last, receipt });
         // While it was held, someone may have kept it.
         if step == Some(Step::Withdraw) && !(condition.is_some() && Box::pin(self.is_kept(signed)).await?) {
             return Ok(Sent::Withdrawn(match condition.filter(|_| obstacles.is_empty()) {

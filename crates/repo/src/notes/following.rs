@@ -88,7 +88,7 @@ impl Client {
     /// A draft that was made by hand keeps its paths. It passes the notes that this client cannot have missed, and is
     /// held by any other.
     pub(crate) async fn heed_notes(&self, plan: &mut Plan) -> Result<()> {
-        if !std::mem::replace(&mut plan.knows_notes, true) && plan.decides.is_empty() && !plan.is_undo {
+        if !std::mem::replace(&mut plan.knows_notes, true) && plan.decides.is_empty() && !plan.is_undo() {
             let notes = self.live().notes_over(plan.draft.paths()).await?;
             let missed = Box::pin(self.missed(&notes, self.first_token().as_slice())).await?;
             plan.draft.pass(&notes.iter().filter(|note| !missed.contains(note)).cloned().collect());

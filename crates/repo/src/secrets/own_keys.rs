@@ -15,7 +15,8 @@ use super::OwnKey;
 
 const DIGITS: usize = 64;
 /// The name of the secret's field, as typed and in UTF-16.
-static WORDS: LazyLock<AhoCorasick> = LazyLock::new(|| search(&["ecret", "ECRET", "e\0c\0r\0e\0t"]));
+static WORDS: LazyLock<[memmem::Finder; 3]> =
+    LazyLock::new(|| ["ecret", "ECRET", "e\0c\0r\0e\0t"].map(memmem::Finder::new));
 /// Within so many bytes of that word the secret has ended, and within so many is all that was saved with it.
 const BESIDE: usize = 256;
 const AROUND: usize = 8 << 10;
@@ -98,7 +99,7 @@ impl Secret {
 
 fn secrets(bytes: &[u8]) -> impl Iterator<Item = Secret> {
     let part = |start: usize, end: usize| plain(&bytes[start..end.min(bytes.len())]);
-    WORDS.find_iter(bytes).map(|word| word.start()).filter_map(move |at| {
+    WORDS.iter().flat_map(|word| word.find_iter(bytes)).filter_map(move |at| {
         let beside = part(at, at + BESIDE);
         // An escaped quote, such as `%22`, may end in digits.
         let digits = beside.split(|byte| !byte.is_ascii_hexdigit()).find_map(<[u8]>::last_chunk::<DIGITS>)?;

@@ -31,6 +31,7 @@ mod run;
 mod schedule;
 mod search;
 mod setup;
+mod slices;
 mod summary;
 mod text;
 mod tree;
@@ -136,7 +137,7 @@ impl Bench {
             ending = self.conduct(&run) => ending,
             () = reporter.follow(&run) => unreachable!("it reports until it is dropped"),
         };
-        let slices = run.slices.lock().clone();
+        let slices = run.slices();
         reporter.flush(&run, &slices)?;
         reporter.write(&Line::Ending(ending.clone()))?;
         Ok(Record { header, slices, ending: Some(ending) })

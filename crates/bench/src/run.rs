@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ogv_client::{Client, Landed};
 use ogv_core::{Error, FileView, OpId};
-use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use parking_lot::{MappedMutexGuard, Mutex};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use tokio::task::JoinSet;
@@ -23,6 +23,7 @@ use crate::probe::Probes;
 use crate::record::{Count, Header, Slice, Timing};
 use crate::schedule::Skew;
 use crate::setup::Staff;
+use crate::slices::Slices;
 use crate::{Bench, Ledger};
 
 pub struct Run {
@@ -48,7 +49,7 @@ pub struct Run {
     pub desk: Desk,
     pub probes: Probes,
     pub slice_seconds: u32,
-    pub slices: Mutex<Vec<Slice>>,
+    slices: Slices,
     /// Every task that the run spawns, so that none outlives it.
     tasks: Mutex<Option<JoinSet<()>>>,
 }
@@ -73,7 +74,7 @@ impl Run {
             desk: Desk::default(),
             probes: Probes::new(start),
             slice_seconds: header.slice_seconds,
-            slices: Mutex::default(),
+            slices: Slices::default(),
             tasks: Mutex::new(Some(JoinSet::new())),
             load,
         }
@@ -96,11 +97,21 @@ impl Run {
 
     /// The slice that the present falls in.
     pub fn slice(&self) -> MappedMutexGuard<'_, Slice> {
-        MutexGuard::map(self.slices.lock(), |slices| {
-            let now = (self.start.elapsed().as_secs() / u64::from(self.slice_seconds)) as usize;
-            slices.resize_with(slices.len().max(now + 1), Slice::default);
-            &mut slices[now]
-        })
+        self.slices.own(|| self.present())
+    }
+
+    fn present(&self) -> usize {
+        (self.start.elapsed().as_secs() / u64::from(self.slice_seconds)) as usize
+    }
+
+    /// All that has been recorded in one slice.
+    pub fn slice_at(&self, number: usize) -> Slice {
+        self.slices.merged(number)
+    }
+
+    /// The same for each that has any record.
+    pub fn slices(&self) -> Vec<Slice> {
+        (0..self.slices.len()).map(|number| self.slice_at(number)).collect()
     }
 
     pub fn count(&self, what: Count) {
@@ -116,7 +127,7 @@ impl Run {
     }
 
     pub fn total(&self, what: Count) -> u64 {
-        self.slices.lock().iter().map(|slice| slice.count(what)).sum()
+        self.slices.total(what)
     }
 
     pub fn time(&self, what: Timing, time: Duration) {

@@ -87,7 +87,7 @@ impl Reporter {
             )
             .await;
             drop(run.slice());
-            let slice = run.slices.lock()[self.reported].clone();
+            let slice = run.slice_at(self.reported);
             run.note("writing the report", self.next(run, slice));
         }
     }

@@ -4,6 +4,7 @@
 
 mod alarm;
 mod allowance;
+mod attempt;
 mod authors;
 mod branches;
 mod calls;
@@ -26,6 +27,7 @@ mod pictures;
 mod queries;
 mod request;
 mod retry;
+mod round;
 mod routes;
 mod spread;
 mod submit;

@@ -34,6 +34,11 @@ pub(crate) struct Watch<'a> {
 }
 
 impl Watch<'_> {
+    /// The time until which [`Watch::overdue`] would only wait, if there is one.
+    pub(crate) fn late_at(&self) -> Option<Instant> {
+        (self.poll.is_none() && !self.is_detour).then(|| self.sent + self.expected())
+    }
+
     pub(crate) async fn overdue(self, alarm: &Alarm) {
         if self.is_detour && self.link.current().is_none() {
             sleep(NEAR).await;

@@ -218,6 +218,11 @@ impl Retry {
         }
     }
 
+    /// `None` if `work` has not ended by `time`, or by the deadline.
+    pub(crate) async fn until<T>(&self, time: Instant, work: Pin<&mut impl Future<Output = T>>) -> Option<T> {
+        self.alarm.waking(pin!(self.alarm.before(time.min(self.began + self.timeout), work))).await
+    }
+
     /// Waits until the call is as old as `delay`, or fails at once if that is past the deadline.
     pub(crate) async fn wait_out(&mut self, delay: Duration) -> Result<()> {
         if delay >= self.timeout {

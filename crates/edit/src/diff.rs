@@ -3,8 +3,9 @@
 use std::hash::Hash;
 use std::ops::Range;
 
-use gix_imara_diff::{Algorithm, Diff, InternedInput, Interner};
-use ogv_core::split_lines;
+use gix_imara_diff::{Algorithm, Diff, IndentHeuristic, IndentLevel, InternedInput, Interner, Token};
+use ogv_core::{count_lines, split_lines};
+use rustc_hash::FxHashMap;
 
 /// Items `before` of the old sequence became items `after` of the new.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -16,10 +17,48 @@ pub struct Change {
 /// The changed lines, in order. At least one unchanged line stands between any two changes.
 /// These decide who wrote a line, so they are found as `git blame` finds them.
 pub fn diff_lines(before: &[u8], after: &[u8]) -> Vec<Change> {
-    let input = intern(split_lines(before), split_lines(after));
-    let mut diff = Diff::compute(Algorithm::Myers, &input);
-    diff.postprocess_lines(&input);
+    let (head, tail) = common_ends(before, after);
+    let (mut lines, mut known) = (Vec::new(), FxHashMap::default());
+    let middles = [before, after].map(|text| {
+        let token = |line| *known.entry(line).or_insert_with(|| numbered(&mut lines, line));
+        Vec::from_iter(split_lines(&text[head..text.len() - tail]).map(token))
+    });
+    // Of a line in a common end, it matters only whether a changed stretch has it too. Its length mostly tells.
+    let lengths = lines.iter().fold(0u128, |all, line| all | 1 << (line.len() % 128));
+    let [head, tail] = [&before[..head], &before[before.len() - tail..]].map(|end| {
+        let token =
+            |line: &'_ [u8]| (lengths >> (line.len() % 128) & 1 == 1).then(|| known.get(line))?.copied();
+        Vec::from_iter(split_lines(end).map(|line| token(line).unwrap_or_else(|| numbered(&mut lines, line))))
+    });
+    let [before, after] = middles.map(|middle| [&head[..], &middle, &tail].concat());
+    let mut diff = Diff::default();
+    diff.compute_with(Algorithm::Myers, &before, &after, lines.len() as u32);
+    let indent = |Token(line)| IndentLevel::for_ascii_line(lines[line as usize].iter().copied(), 8);
+    diff.postprocess_with(&before, &after, IndentHeuristic::new(indent));
     changes(&diff)
+}
+
+fn numbered<'a>(lines: &mut Vec<&'a [u8]>, line: &'a [u8]) -> Token {
+    lines.push(line);
+    Token(lines.len() as u32 - 1)
+}
+
+/// The bytes of the lines that both texts start with, and of those that the rest of both ends with.
+fn common_ends(a: &[u8], b: &[u8]) -> (usize, usize) {
+    const BLOCK: usize = 256;
+    let blocks = BLOCK * a.chunks_exact(BLOCK).zip(b.chunks_exact(BLOCK)).take_while(|(a, b)| a == b).count();
+    let same = blocks + a[blocks..].iter().zip(&b[blocks..]).take_while(|(a, b)| a == b).count();
+    let head = memchr::memrchr(b'\n', &a[..same]).map_or(0, |at| at + 1);
+    let (a, b) = (&a[head..], &b[head..]);
+    let blocks =
+        BLOCK * a.rchunks_exact(BLOCK).zip(b.rchunks_exact(BLOCK)).take_while(|(a, b)| a == b).count();
+    let [rest_of_a, rest_of_b] = [a, b].map(|text| text[..text.len() - blocks].iter().rev());
+    let same = blocks + rest_of_a.zip(rest_of_b).take_while(|(a, b)| a == b).count();
+    let starts_a_line = |text: &[u8]| text[..text.len() - same].last().is_none_or(|&last| last == b'\n');
+    if starts_a_line(a) && starts_a_line(b) {
+        return (head, same);
+    }
+    (head, memchr::memchr(b'\n', &a[a.len() - same..]).map_or(0, |at| same - at - 1))
 }
 
 /// The same for sequences of anything, found as `git merge` finds them.
@@ -60,12 +99,13 @@ pub struct Quoted {
 /// Each change stays within the lines of its ranges, however like them the lines around are.
 pub fn substituted(old: &[u8], parts: &[(Range<usize>, &[u8])]) -> (Vec<u8>, Vec<Quoted>) {
     let line_end = |at: usize| memchr::memchr(b'\n', &old[at..]).map_or(old.len(), |end| at + end + 1);
-    let (mut new, mut all, mut rest) = (Vec::with_capacity(old.len()), Vec::new(), parts);
+    let added = parts.iter().map(|(_, text)| text.len()).sum::<usize>();
+    let (mut new, mut all, mut rest) = (Vec::with_capacity(old.len() + added), Vec::new(), parts);
     // How much of `old` is done, and how many lines that was and has become.
     let (mut done, mut old_line, mut new_line) = (0, 0, 0);
     while let [(first, _), ..] = rest {
         let start = memchr::memrchr(b'\n', &old[..first.start]).map_or(0, |at| at + 1);
-        let same = split_lines(&old[done..start]).count();
+        let same = count_lines(&old[done..start]) as usize;
         new.extend_from_slice(&old[done..start]);
         let (begins, mut end) = (new.len(), line_end(first.start));
         done = start;
@@ -110,5 +150,31 @@ fn diff_quoted(before: &[u8], after: &[u8]) -> Vec<Change> {
             vec![Change { before: 0..old.len() - kept, after: 0..new.len() - kept }]
         }
         _ => diff_lines(before, after),
+    }
+}
+
+#[test]
+fn common_ends_change_no_diff() {
+    use rand::prelude::*;
+    let mut rng = StdRng::seed_from_u64(1);
+    for _ in 0..5000 {
+        let (kinds, size) = (rng.gen_range(1..40), [3, 30, 400][rng.gen_range(0..3)]);
+        let line = |rng: &mut StdRng| match rng.gen_range(0..kinds) {
+            0..3 => "\n".into(),
+            kind => format!("{}{}\n", " ".repeat(kind % 3 * 4), "x".repeat(kind / 3)),
+        };
+        let old = Vec::from_iter((0..rng.gen_range(0..size)).map(|_| line(&mut rng)));
+        let (mut new, start) = (old.clone(), rng.gen_range(0..=old.len()));
+        for _ in 0..rng.gen_range(0..4) {
+            let at = new.len().min(start + rng.gen_range(0..20));
+            let added = Vec::from_iter((0..rng.gen_range(0..6)).map(|_| line(&mut rng)));
+            new.splice(at..new.len().min(at + rng.gen_range(0..6)), added);
+        }
+        let [old, new] = [old, new].map(|lines| lines.concat().into_bytes());
+        let [old, new] = [&old, &new].map(|text| &text[..text.len().saturating_sub(rng.gen_range(0..6) / 4)]);
+        let input = intern(split_lines(old), split_lines(new));
+        let mut whole = Diff::compute(Algorithm::Myers, &input);
+        whole.postprocess_lines(&input);
+        assert_eq!(diff_lines(old, new), changes(&whole), "{old:?} {new:?}");
     }
 }

@@ -21,7 +21,10 @@ use crate::replacement::Replacement;
 /// The runs of old lines that the diff leaves in place, although they stand beside a line that is there once and
 /// has moved, just as they did before. In order, and apart from the changes and each other.
 pub(crate) fn moved_records(old: &[u8], new: &[u8], changes: &[Change]) -> Vec<Range<usize>> {
-    let [old, new] = [old, new].map(|text| Vec::from_iter(split_lines(text).filter(|_| changes.len() > 1)));
+    if changes.len() < 2 {
+        return Vec::new();
+    }
+    let [old, new] = [old, new].map(|text| Vec::from_iter(split_lines(text)));
     moved_among(&old, &new, changes)
 }
 

@@ -10,14 +10,14 @@ use rustc_hash::FxHashMap;
 
 use crate::View;
 use crate::auth::Event;
-use crate::chain::{Chain, Incoming, with_edits};
+use crate::chain::{Chain, Incoming};
 use crate::conflicts::Stir;
 use crate::files::{File, Place};
 use crate::history::{Rows, Work};
 use crate::sets::{Effect, FEW_TRACKS, Kind, Member, Whose};
 use crate::shards::Pass;
 use crate::slice::{ClaimOutline, Item, Piece, Slice, TrackPatch};
-use crate::storage::{FileIx, expanded_size};
+use crate::storage::FileIx;
 use crate::timeline::{Advance, Applied, Dated};
 
 /// A file that a batch changes, as it will be.
@@ -56,7 +56,7 @@ impl View {
     pub fn work_ahead(&self, slices: &mut [Slice]) -> Result<()> {
         for Piece(item) in slices.iter_mut().flat_map(|slice| &mut slice.pieces) {
             if let Item::Patch(patch) = item {
-                patch.compressed = Some(self.storage.compressor.compress_sent(&patch.edits));
+                patch.patch.compress(&self.storage.compressor);
             }
         }
         Ok(())
@@ -179,7 +179,7 @@ impl<'a> Batch<'a> {
                     history.add_operation(&sighting, self.cursor(sighting.place), &mut self.rows);
                 }
             }
-            Item::Patch(patch) => self.add_patch(*patch)?,
+            Item::Patch(patch) => self.add_patch(patch)?,
             Item::Part(op, claimant) => {
                 history.add_part(op, &mut self.rows)?;
                 sets.add_part(op, claimant, self.gathered.remove(&op).unwrap_or_default(), self.pass)?
@@ -211,15 +211,11 @@ impl<'a> Batch<'a> {
                     let edits = same.iter().flat_map(|member| &member.edits);
                     let edits =
                         edits.map(|&(whose, index)| (track, EditId { op: whose.op(claim, change), index }));
-                    let patch = Incoming::of(Patch::step(claim, step, edits.collect()));
+                    let mut patch = Incoming::of(Patch::step(claim, step, edits.collect()));
                     let came_with_it =
                         same.len() == 1 && same[0].edits.iter().all(|it| it.0 == Whose::Change);
-                    self.link(
-                        ix,
-                        track,
-                        effect,
-                        Incoming { attempted_at: came_with_it.then_some(at), ..patch },
-                    );
+                    patch.attempted_at = (came_with_it && track == TrackKind::Name).then_some(at);
+                    self.link(ix, track, effect, patch);
                 }
             }
             Item::Refuse(attempt, seat) => sets.add_refusal(attempt, seat),
@@ -241,12 +237,12 @@ impl<'a> Batch<'a> {
             claimed,
             ousts,
             credited,
-            head,
-            edits,
-            compressed,
+            mut patch,
+            ix,
         } = patch;
         let View { storage, files, namespace, history, chains, .. } = self.view;
-        let (ix, op) = (files.find_or_add(file), head.op);
+        let (ix, op) = (ix.unwrap_or_else(|| files.find_or_add(file)), patch.head.op);
+        let head = &patch.head;
         if self.pass.has_track(file, TrackKind::Content)
             && history.add_patch(ix, (op, head.stamp), self.cursor(place), &mut self.rows)
         {
@@ -263,8 +259,9 @@ impl<'a> Batch<'a> {
             if ousts {
                 self.view.conflicts.purposes.add_ousting(ix, op);
             }
-            let patch = with_edits(head.clone(), &storage.compressor.expand(&edits)?)?;
-            let edits = || patch.edits.iter().map(|(_, edit)| edit);
+            let is_held = matches!(head.role, Role::Hold(_)) && head.marked(track).any(|edit| edit == file.0);
+            let edits = patch.edits(&storage.compressor)?;
+            let edits = || edits.iter().map(|(_, edit)| edit);
             for note in edits().filter(|edit| edit.leads_to().is_some()).filter_map(Edit::entry) {
                 namespace.paths.add_note(ix, &note.path)?;
             }
@@ -281,24 +278,22 @@ impl<'a> Batch<'a> {
             if edits().any(|edit| matches!(edit, Edit::Name { .. }) && !keeps(edit)) {
                 self.touched(ix).file.has_renames = true;
             }
-            if matches!(head.role, Role::Hold(_)) && head.marked(track).any(|edit| edit == file.0) {
+            if is_held {
                 self.hold_new_file(ix)?;
             }
         }
-        let compressed = compressed.unwrap_or_else(|| storage.compressor.compress_sent(&edits));
         // All name tracks share one log. A file's first link leaves out the id of its operation.
         let has_ids = |it: &&Member| it.track == TrackKind::Name && files.get(it.ix).id.0.op != op;
         let earlier = self
             .gathered
             .get(&op)
-            .filter(|_| track == TrackKind::Name && matches!(head.role, Role::Attempted(..)));
-        let attempted_at =
+            .filter(|_| track == TrackKind::Name && matches!(patch.head.role, Role::Attempted(..)));
+        patch.attempted_at =
             earlier.and_then(|members| members.iter().take(FEW_TRACKS).find(has_ids)).map(|it| it.at);
-        let patch = Incoming { head, sent: edits, compressed, attempted_at };
         let Touched { file, .. } = self.touched(ix);
-        file.logged_bytes = file.logged_bytes.saturating_add(expanded_size(&patch.sent) as u32);
+        file.logged_bytes = file.logged_bytes.saturating_add(patch.size() as u32);
         let at = if is_staged {
-            chains.park(file.track(ix, track), &patch)
+            chains.park(file.track(ix, track), &mut patch)
         } else {
             self.link(ix, track, effect, patch)
         };
@@ -446,13 +441,13 @@ impl<'a> Batch<'a> {
     }
 
     /// Logs a patch at the end of its chain, and gives its offset.
-    fn link(&mut self, ix: FileIx, track: TrackKind, effect: Effect, patch: Incoming) -> u64 {
+    fn link(&mut self, ix: FileIx, track: TrackKind, effect: Effect, mut patch: Box<Incoming>) -> u64 {
         let Batch { view: View { chains, .. }, pack, pass, .. } = *self;
         // A new change is in no index while it is pending, so it is reduced together with its step.
         let is_new_change = matches!(patch.head.role, Role::Attempted(age, _) if age.first == patch.head.op);
         let file = self.touch(ix, track, effect, !is_new_change);
         let (id, chain) = (file.track(ix, track), file.chain_mut(track));
-        chains.link(id, chain, pack, &patch);
+        chains.link(id, chain, pack, &mut patch);
         if pass.has_track(id.file, TrackKind::Content) && !matches!(effect, Effect::Creates(_)) {
             chains.keep_fresh(id, chain.tail, patch);
         }

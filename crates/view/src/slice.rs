@@ -3,7 +3,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use ogv_core::api::Unsearched;
 use ogv_core::branch::Uncredited;
 use ogv_core::{
@@ -14,7 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::auth::Event;
 use crate::branches::Deed;
-use crate::chain::edits_for_sending;
+use crate::chain::Incoming;
+use crate::storage::FileIx;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Slice {
@@ -33,7 +33,7 @@ pub(crate) enum Item {
     /// For the operation's own shard.
     Operation(Sighting),
     /// Every view gets the patches of name tracks. Content goes to the shard of its file.
-    Patch(Box<TrackPatch>),
+    Patch(TrackPatch),
     /// Follows the patches of a staged part or a part.
     Part(OpId, Claimant),
     /// Follows the patches of a claim.
@@ -90,12 +90,10 @@ pub(crate) struct TrackPatch {
     pub ousts: bool,
     /// The grants that its edits credit with lines.
     pub credited: BTreeSet<OpId>,
-    /// The patch without its edits, and those as [`edits_for_sending`] left them.
-    pub head: Patch,
-    pub edits: Bytes,
-    /// The edits as the view will log them, if that was worked out ahead.
+    pub patch: Box<Incoming>,
+    /// The number of its file, if that was looked up ahead.
     #[serde(skip)]
-    pub compressed: Option<Bytes>,
+    pub ix: Option<FileIx>,
 }
 
 /// A claim without its edits.
@@ -151,10 +149,7 @@ pub fn pieces(
             patch.role = attempted.clone().unwrap_or(patch.role);
             let ousts = signed.op.ousts(file);
             let item = |track, patch| {
-                Item::Patch(Box::new(TrackPatch {
-                    ousts,
-                    ..TrackPatch::new(file, track, place, is_staged, patch)
-                }))
+                Item::Patch(TrackPatch { ousts, ..TrackPatch::new(file, track, place, is_staged, patch) })
             };
             let [has_content, has_name] = TrackKind::BOTH.map(|track| patch.touches(track));
             if has_name && !has_content {
@@ -221,9 +216,8 @@ impl TrackPatch {
                 .flat_map(|(_, edit)| &edit.terms().credits)
                 .map(|it| it.source().author)
                 .collect(),
-            edits: edits_for_sending(&patch),
-            head: Patch { edits: Vec::new(), ..patch },
-            compressed: None,
+            patch: Incoming::of(patch),
+            ix: None,
         }
     }
 }
@@ -242,7 +236,7 @@ impl Slice {
     /// Roughly the memory that it takes.
     pub fn weight(&self) -> usize {
         let pieces = self.pieces.iter().map(|Piece(item)| match item {
-            Item::Patch(patch) => size_of::<TrackPatch>() + 32 * patch.head.parents.len() + patch.edits.len(),
+            Item::Patch(patch) => patch.patch.weight(),
             Item::Claim(claim) => size_of::<ClaimOutline>() + size_of_val(&claim.lists[..]),
             Item::Publish(_, parts) => size_of_val(&parts[..]),
             Item::Event(_) => size_of::<Event>(),

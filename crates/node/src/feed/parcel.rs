@@ -1,52 +1,135 @@
-//! A pack on its way to views. Its holder decodes it once, and whoever passes it on only leaves bytes out.
+//! A pack on its way to views. Its holder decodes it once, and whoever passes it on only leaves bytes out. The holder's
+//! own view takes its pieces as they were cut.
+
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use ogv_core::{Cut, Pack, Position, Result, Shard, ShardSet, Signed, codec};
-use ogv_view::Slice;
+use ogv_view::{Piece, Slice};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+
+use crate::feed::{bytes_of, places};
 
 /// An operation's pieces seldom take more than this beyond its own bytes.
 const ROOM_PER_OPERATION: usize = 256;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "(Position, Bytes)", into = "(Position, Bytes)")]
 pub struct Parcel {
     pub position: Position,
-    /// Entries, end to end. The first is the pack's time and what it rests on, and the rest are a view's pieces.
-    pub(super) entries: Bytes,
+    entries: Entries,
+    /// For the first view of just these shards that asks.
+    ready: Option<Arc<(ShardSet, Mutex<Option<Slice>>)>>,
+}
+
+/// End to end. The first is the pack's time and what it rests on, and the rest are a view's pieces.
+#[derive(Clone, Debug)]
+enum Entries {
+    Encoded(Bytes),
+    PutOff(Arc<PutOff>),
+}
+
+/// What it takes to make the entries, if anyone should want them after all.
+#[derive(Debug)]
+struct PutOff {
+    pack: Arc<Pack>,
+    label: Bytes,
+    audiences: Vec<Shard>,
+    entries: OnceLock<Bytes>,
 }
 
 /// The shard that it is for, unless it is for every view, and its encoding.
 type Entry<'a> = (Option<Shard>, &'a [u8]);
 
+impl From<(Position, Bytes)> for Parcel {
+    fn from((position, entries): (Position, Bytes)) -> Self {
+        Self { position, entries: Entries::Encoded(entries), ready: None }
+    }
+}
+
+impl From<Parcel> for (Position, Bytes) {
+    fn from(parcel: Parcel) -> Self {
+        (parcel.position, parcel.bytes().clone())
+    }
+}
+
+fn time_of(pack: &Pack, ops: &[Signed]) -> u64 {
+    pack.time.unwrap_or_else(|| Pack::time_by_stamps(ops))
+}
+
+/// The entries for `shards`. Each piece goes on to `take`.
+fn encode(
+    pack: &Pack,
+    ops: Vec<Signed>,
+    shards: ShardSet,
+    mut take: impl FnMut(Option<Shard>, Piece),
+) -> Bytes {
+    let mut encoded = codec::encode(&(time_of(pack, &ops), &pack.rests_on));
+    let mut entries = Vec::with_capacity(encoded.len() + bytes_of(pack) + ROOM_PER_OPERATION * ops.len());
+    let mut put = |audience: Option<Shard>, encoded: &[u8]| {
+        entries = codec::append(&(audience, encoded.len()), std::mem::take(&mut entries));
+        entries.extend_from_slice(encoded);
+    };
+    put(None, &encoded);
+    ogv_view::pieces(pack.position, ops, shards, |audience, piece| {
+        encoded.clear();
+        encoded = codec::append(&piece, std::mem::take(&mut encoded));
+        put(audience, &encoded);
+        take(audience, piece);
+    });
+    entries.shrink_to_fit();
+    entries.into()
+}
+
 impl Parcel {
     /// What views of `shards` need of a pack.
     pub fn cut(pack: &Pack, shards: ShardSet) -> Result<Parcel> {
-        Ok(Self::of(pack, super::places::decode(pack)?, shards))
+        Ok((pack.position, encode(pack, places::decode(pack, &[])?, shards, |_, _| {})).into())
     }
 
-    /// The same, given its operations.
-    pub fn of(pack: &Pack, ops: Vec<Signed>, shards: ShardSet) -> Parcel {
-        let mut encoded =
-            codec::encode(&(pack.time.unwrap_or_else(|| Pack::time_by_stamps(&ops)), &pack.rests_on));
-        let mut entries =
-            Vec::with_capacity(encoded.len() + super::bytes_of(pack) + ROOM_PER_OPERATION * ops.len());
-        let mut put = |audience: Option<Shard>, encoded: &[u8]| {
-            entries = codec::append(&(audience, encoded.len()), std::mem::take(&mut entries));
-            entries.extend_from_slice(encoded);
+    /// For all shards, of a pack that has just been saved. This node's view has the shards `own`. Unless it `is_wanted`
+    /// by other nodes, nothing is encoded until one asks.
+    pub fn of_news(
+        pack: Arc<Pack>,
+        label: Bytes,
+        ops: Vec<Signed>,
+        own: ShardSet,
+        is_wanted: bool,
+    ) -> Parcel {
+        let (position, time, rests_on) = (pack.position, time_of(&pack, &ops), pack.rests_on.clone());
+        let (mut pieces, mut audiences) = (Vec::with_capacity(3 * ops.len()), Vec::new());
+        let mut take = |audience: Option<Shard>, piece| {
+            if audience.is_none_or(|it| own.contains(it)) {
+                pieces.push(piece);
+            }
         };
-        put(None, &encoded);
-        ogv_view::pieces(pack.position, ops, shards, |audience, piece| {
-            encoded.clear();
-            encoded = codec::append(&piece, std::mem::take(&mut encoded));
-            put(audience, &encoded);
-        });
-        entries.shrink_to_fit();
-        Parcel { position: pack.position, entries: entries.into() }
+        let entries = if is_wanted {
+            Entries::Encoded(encode(&pack, ops, ShardSet::ALL, take))
+        } else {
+            ogv_view::pieces(position, ops, ShardSet::ALL, |audience, piece| {
+                audiences.extend(audience);
+                take(audience, piece);
+            });
+            Entries::PutOff(Arc::new(PutOff { pack, label, audiences, entries: OnceLock::new() }))
+        };
+        let slice = Mutex::new(Some(Slice::of(position, time, rests_on, pieces)));
+        Parcel { position, entries, ready: Some(Arc::new((own, slice))) }
+    }
+
+    fn bytes(&self) -> &Bytes {
+        match &self.entries {
+            Entries::Encoded(entries) => entries,
+            Entries::PutOff(it) => it.entries.get_or_init(|| {
+                let ops = places::decode(&it.pack, &it.label).expect("it has been decoded before");
+                encode(&it.pack, ops, ShardSet::ALL, |_, _| {})
+            }),
+        }
     }
 
     /// Each entry, with the bytes that it takes up.
     fn entries(&self) -> impl Iterator<Item = (Entry<'_>, &[u8])> {
-        let mut rest = &self.entries[..];
+        let mut rest = &self.bytes()[..];
         std::iter::from_fn(move || {
             let (entry, after) = codec::take(rest).ok()?;
             let whole = &rest[..rest.len() - after.len()];
@@ -63,20 +146,24 @@ impl Parcel {
     }
 
     /// The shard of each piece that has one.
-    pub fn audiences(&self) -> impl Iterator<Item = Shard> {
-        self.entries().filter_map(|((audience, _), _)| audience)
+    pub fn audiences(&self) -> Vec<Shard> {
+        match &self.entries {
+            Entries::Encoded(_) => self.entries().filter_map(|((audience, _), _)| audience).collect(),
+            Entries::PutOff(it) => it.audiences.clone(),
+        }
     }
 
     pub fn narrow(&self, shards: ShardSet) -> Parcel {
         let kept = Vec::from_iter(self.entries_for(shards).map(|(whole, _)| whole));
-        let is_whole = kept.iter().map(|entry| entry.len()).sum::<usize>() == self.entries.len();
-        Parcel {
-            position: self.position,
-            entries: if is_whole { self.entries.clone() } else { kept.concat().into() },
-        }
+        let is_whole = kept.iter().map(|entry| entry.len()).sum::<usize>() == self.bytes().len();
+        (self.position, if is_whole { self.bytes().clone() } else { kept.concat().into() }).into()
     }
 
     pub fn slice(&self, shards: ShardSet) -> Result<Slice> {
+        if let Some(slice) = self.ready.as_ref().filter(|it| it.0 == shards).and_then(|it| it.1.lock().take())
+        {
+            return Ok(slice);
+        }
         let mut contents = self.entries_for(shards).map(|(_, content)| content);
         let (time, rests_on): (u64, Cut) = codec::decode(contents.next().unwrap_or_default())?;
         Ok(Slice::of(self.position, time, rests_on, contents.map(codec::decode).collect::<Result<_>>()?))
@@ -84,6 +171,9 @@ impl Parcel {
 
     /// About the memory that it takes.
     pub fn weight(&self) -> usize {
-        128 + self.entries.len()
+        128 + match &self.entries {
+            Entries::Encoded(entries) => entries.len(),
+            Entries::PutOff(it) => bytes_of(&it.pack) + ROOM_PER_OPERATION * it.pack.ops.len(),
+        }
     }
 }

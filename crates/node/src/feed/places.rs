@@ -27,8 +27,16 @@ pub fn bytes_of(pack: &Pack) -> usize {
     pack.ops.iter().map(|op| op.len()).sum()
 }
 
-pub fn decode(pack: &Pack) -> Result<Vec<Signed>> {
-    pack.ops.iter().cloned().map(Signed::decode).collect()
+/// `label` is the pack's, or empty.
+pub fn decode(pack: &Pack, label: &[u8]) -> Result<Vec<Signed>> {
+    let ids: Vec<Option<OpId>> =
+        if label.is_empty() { vec![None; pack.ops.len()] } else { codec::decode(label)? };
+    assert_eq!(ids.len(), pack.ops.len(), "a label is of its own pack");
+    let mut ops = Vec::with_capacity(ids.len());
+    for (bytes, id) in pack.ops.iter().zip(ids) {
+        ops.push(Signed::decode_known(bytes.clone(), id)?);
+    }
+    Ok(ops)
 }
 
 /// What a writer attaches to a pack: the ids that it knows, in order.
@@ -47,11 +55,7 @@ fn weight(starts: Arc<[u32]>) -> usize {
 impl Places {
     /// A pack's operations, whose places it then knows for a while.
     pub fn decode(&self, pack: &Pack, label: &[u8]) -> Result<Vec<Signed>> {
-        let ids: Vec<Option<OpId>> =
-            if label.is_empty() { vec![None; pack.ops.len()] } else { codec::decode(label)? };
-        assert_eq!(ids.len(), pack.ops.len(), "a label is of its own pack");
-        let ops = pack.ops.iter().zip(ids).map(|(bytes, id)| Signed::decode_known(bytes.clone(), id));
-        let ops = ops.collect::<Result<Vec<_>>>()?;
+        let ops = decode(pack, label)?;
         let starts = Arc::<[u32]>::from_iter(ops.iter().map(|signed| start_of(signed.id)));
         let recent = &mut *self.0.lock();
         if recent.packs.insert(pack.position, starts.clone()).is_none() {

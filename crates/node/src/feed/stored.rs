@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use ogv_core::{Cut, Position, Result, ShardSet};
+use ogv_core::{Cut, Pack, Position, Result};
 use tokio::time::timeout;
 
 use crate::feed::machine::{Input, Stored};
 use crate::feed::message::Batch;
 use crate::feed::parcel::Parcel;
-use crate::feed::tuning::{FAR_BEHIND, FETCH_BYTES, REVIEW};
+use crate::feed::tuning::{FAR_BEHIND, FETCH_BYTES, MESSAGE_BYTES, REVIEW};
 use crate::feed::{Feeds, bytes_of};
 use crate::work::sized;
 
@@ -75,13 +75,19 @@ impl Feeds {
         let packs = read.ok().and_then(Result::ok).unwrap_or_default();
         let bytes = packs.iter().map(|pack| bytes_of(pack)).sum();
         let (places, store) = (self.places.clone(), self.store.clone());
+        let own = self.views.newest().map(|live| live.shards).unwrap_or_default();
+        let topology = self.peers.topology();
+        let has_neighbours =
+            topology.layout().in_region(&topology.layout().node(self.peers.me).region).count() > 1;
         let cut = move || {
-            packs
-                .iter()
-                .map(|pack| {
-                    Ok(Parcel::of(pack, places.decode(pack, &store.label(pack.position))?, ShardSet::ALL))
-                })
-                .collect::<Result<_>>()
+            let cut = |pack: Arc<Pack>| {
+                let label = store.label(pack.position);
+                let ops = places.decode(&pack, &label)?;
+                // To encode a large one later would hold up the feed.
+                let is_wanted = has_neighbours || bytes_of(&pack) > MESSAGE_BYTES;
+                Ok(Parcel::of_news(pack, label, ops, own, is_wanted))
+            };
+            packs.into_iter().map(cut).collect::<Result<_>>()
         };
         sized(bytes, cut).await.unwrap_or_default()
     }

@@ -1,12 +1,12 @@
 //! Bringing a file's image along the chain of its content.
 
-use bytes::Bytes;
 use ogv_core::{Patch, Result, codec};
 use ogv_reduce::{FirstName, Image, Outset};
 
 use super::checkpoint::Head;
-use super::{Chain, Chains, Changes, Link, Prepared, Progress, Reduced, TrackId, with_edits};
-use crate::storage::{decode, noted, with_note};
+use super::record::with_edits;
+use super::{Chain, Chains, Changes, Link, Prepared, Progress, Reduced, TrackId};
+use crate::storage::{decode, noted};
 use crate::timeline::Snapshot;
 
 /// An image, and how far along its chain that is.
@@ -26,14 +26,6 @@ pub struct Begun {
     pub track: Option<Box<Reduced>>,
     /// As of the first link of the file's names.
     pub name: Option<FirstName>,
-}
-
-/// A patch's edits as they travel to a view. The text of a large new file goes compressed, which is how its image wants
-/// it. With its [`Outset`], no view need ever expand it.
-pub fn edits_for_sending(patch: &Patch) -> Bytes {
-    let note =
-        |plain: &[u8], frame: &[u8]| Outset::for_frame(patch, plain, frame).map(|it| codec::encode(&it));
-    with_note(patch.encode_edits(), note)
 }
 
 impl Chains {
@@ -80,7 +72,7 @@ impl Chains {
         let (image, name) = match noted(&logged) {
             Some((frame, note)) => decode::<Outset>(note)?.begin(&head, self.receipt(&head, link), frame),
             None => {
-                let patch = with_edits(head, &self.storage.compressor.expand(&logged)?)?;
+                let patch = with_edits(head, &logged, &self.storage.compressor)?;
                 let Some((outset, packed)) = Outset::of(&patch) else { return Ok(None) };
                 outset.begin(&patch, self.receipt(&patch, link), &packed)
             }

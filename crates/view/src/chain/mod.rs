@@ -3,6 +3,7 @@
 mod archive;
 mod checkpoint;
 mod image;
+mod incoming;
 mod names;
 mod recent;
 mod record;
@@ -14,24 +15,21 @@ use std::sync::atomic::AtomicU64;
 
 pub use archive::LogArchive;
 use archive::Recalled;
-use bytes::Bytes;
 pub use checkpoint::{Prepared, Progress};
-pub use image::{Begun, Imaged, Refused, edits_for_sending};
+pub use image::{Begun, Imaged, Refused};
+use incoming::Fresh;
+pub use incoming::Incoming;
 pub use names::Naming;
 use ogv_core::{FileId, Patch, ReceiptKey, Result, Role, Shard, TrackKind};
-use parking_lot::Mutex;
 use recent::RecentOperations;
 use record::Decoder;
-pub use record::{Link, plain_create, with_edits};
+pub use record::{Link, plain_create};
 pub use replay::{Changes, Reduced};
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::storage::{FileIx, Space, Storage, for_sending};
+use crate::storage::{FileIx, Space, Storage};
 use crate::timeline::{Applied, Snapshot, Tick};
 
-/// Enough for the patches of pending changes, and those that come between two rounds of materialising.
-const FRESH_BYTES: usize = 8 << 20;
 /// The parts of the memory for caches that are for spilled records, and for finding the links of operations.
 const RECALLED_SHARE: u64 = 64;
 const RECENT_SHARE: u64 = 32;
@@ -62,41 +60,14 @@ impl TrackId {
     }
 }
 
-/// A patch that is about to be logged.
-pub struct Incoming {
-    /// Without its edits.
-    pub head: Patch,
-    /// Those as they were sent, and as they are logged.
-    pub sent: Bytes,
-    pub compressed: Bytes,
-    /// Of a change with its attempt, or of that attempt's step: where the same log has a link of those two.
-    pub attempted_at: Option<u64>,
-}
-
-impl Incoming {
-    /// For a patch that the view makes up, which has no edits.
-    pub fn of(head: Patch) -> Self {
-        let sent = for_sending(head.encode_edits());
-        Self { head, compressed: sent.clone(), sent, attempted_at: None }
-    }
-}
-
-/// The patches that were logged last, as they came. Nearly every patch is reduced within a moment, and then costs no
-/// decompression.
-#[derive(Default)]
-struct Fresh {
-    patches: FxHashMap<(Space, u64), (Patch, Bytes)>,
-    bytes: usize,
-}
-
 pub struct Chains {
     storage: Arc<Storage>,
     receipts: ReceiptKey,
     /// The fewest patches between two checkpoints of a track.
     checkpoint_patches: u32,
-    fresh: Mutex<Fresh>,
+    fresh: Fresh,
     recalled: Recalled,
-    recent: Mutex<RecentOperations>,
+    recent: RecentOperations,
     /// Of the images and of the tracks that have been saved since the view was opened.
     pub checkpoint_bytes: [AtomicU64; 2],
     /// How often a patch has been added to an image or a track since then.
@@ -112,7 +83,7 @@ impl Chains {
     ) -> Self {
         let (fresh, checkpoint_bytes, reduced_patches) = Default::default();
         let recalled = archive::new_recalled(cache_bytes / RECALLED_SHARE);
-        let recent = Mutex::new(RecentOperations::new(&receipts, cache_bytes / RECENT_SHARE));
+        let recent = RecentOperations::new(&receipts, cache_bytes / RECENT_SHARE);
         Self {
             storage,
             receipts,
@@ -125,34 +96,43 @@ impl Chains {
         }
     }
 
-    /// Logs a patch at the end of `chain`.
-    pub fn link(&self, id: TrackId, chain: &mut Chain, pack: Applied, patch: &Incoming) {
-        let (head, mut recent) = (record::link_head(&self.storage, chain.tail, pack), self.recent.lock());
-        let is_kept = |&at: &u64| !self.storage.logs.is_discarded(id.space(), at);
-        let (locate, attempted_at) =
-            (|op| recent.find(id, op).filter(is_kept), patch.attempted_at.filter(is_kept));
-        let head = record::append_patch(head, &self.storage, id, (&patch.head, attempted_at), locate);
-        (chain.tail, chain.tick) =
-            (self.storage.logs.append(id.space(), &[&head, &patch.compressed]), pack.tick);
-        if patch.head.op != id.file.0.op && !matches!(patch.head.role, Role::Step(..)) {
-            recent.note(id, patch.head.op, chain.tail);
+    /// Logs a patch at the end of `chain`. Calls for different tracks may run at once.
+    pub fn link(&self, id: TrackId, chain: &mut Chain, pack: Applied, patch: &mut Incoming) {
+        let (storage, recent, attempted_at) = (&*self.storage, &self.recent, patch.attempted_at);
+        let is_kept = |&at: &u64| !storage.logs.is_discarded(id.space(), at);
+        chain.tail = patch.log(&storage.compressor, |patch, edits| {
+            let attempted_at = match (id.kind, &patch.role) {
+                (TrackKind::Content, Role::Step(_, edits)) => {
+                    edits.first().and_then(|(_, edit)| recent.find(id, &[edit.op, patch.op]))
+                }
+                _ => attempted_at,
+            };
+            let (head, locate) =
+                (record::link_head(storage, chain.tail, pack), |op| recent.find(id, &[op]).filter(is_kept));
+            let head = record::append_patch(head, storage, id, (patch, attempted_at.filter(is_kept)), locate);
+            storage.logs.append(id.space(), &[&head, edits])
+        });
+        chain.tick = pack.tick;
+        let Patch { op, ref role, .. } = patch.head;
+        if op != id.file.0.op && !matches!(role, Role::Step(..)) {
+            recent.note(id, &[op], chain.tail);
+        }
+        if let (TrackKind::Content, &Role::Attempted(_, attempt)) = (id.kind, role) {
+            recent.note(id, &[op, attempt], chain.tail);
         }
     }
 
     /// Keeps the patch that was just linked at `offset` at hand, for whoever reduces it first.
-    pub fn keep_fresh(&self, id: TrackId, offset: u64, Incoming { head, sent, .. }: Incoming) {
-        let mut fresh = self.fresh.lock();
-        if fresh.bytes > FRESH_BYTES {
-            *fresh = Fresh::default();
-        }
-        fresh.bytes += size_of::<Patch>() + sent.len();
-        fresh.patches.insert((id.space(), offset), (head, sent));
+    pub fn keep_fresh(&self, id: TrackId, offset: u64, patch: Box<Incoming>) {
+        self.fresh.keep(id, offset, patch);
     }
 
     /// Logs a staged patch, in no chain, and gives its offset.
-    pub fn park(&self, id: TrackId, patch: &Incoming) -> u64 {
-        let head = record::append_patch(Vec::new(), &self.storage, id, (&patch.head, None), |_| None);
-        self.storage.logs.append(id.space(), &[&head, &patch.compressed])
+    pub fn park(&self, id: TrackId, patch: &mut Incoming) -> u64 {
+        patch.log(&self.storage.compressor, |patch, edits| {
+            let head = record::append_patch(Vec::new(), &self.storage, id, (patch, None), |_| None);
+            self.storage.logs.append(id.space(), &[&head, edits])
+        })
     }
 
     pub fn link_parked(&self, id: TrackId, chain: &mut Chain, pack: Applied, parked: u64) {
@@ -180,14 +160,10 @@ impl Chains {
     }
 
     fn patch(&self, id: TrackId, link: &Link, decoder: &mut Decoder) -> Result<Patch> {
-        let mut fresh = self.fresh.lock();
-        let Some((head, sent)) = fresh.patches.remove(&(id.space(), link.offset)) else {
-            drop(fresh);
-            return decoder.patch(link);
-        };
-        fresh.bytes -= size_of::<Patch>() + sent.len();
-        drop(fresh);
-        with_edits(head, &self.storage.compressor.expand(&sent)?)
+        match self.fresh.take(id, link.offset) {
+            Some(fresh) => fresh.into_patch(&self.storage.compressor),
+            None => decoder.patch(link),
+        }
     }
 
     /// Whether every link of `chain` is in `snapshot`, so that the track is now as it was then.

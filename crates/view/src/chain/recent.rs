@@ -6,6 +6,7 @@
 use std::hash::Hasher;
 
 use ogv_core::{Hash, OpId, ReceiptKey};
+use parking_lot::Mutex;
 use siphasher::sip::SipHasher13;
 
 use super::TrackId;
@@ -20,12 +21,11 @@ const PARTS: usize = 256;
 
 pub struct RecentOperations {
     hasher: SipHasher13,
-    parts: Vec<Part>,
+    parts: Vec<Mutex<Part>>,
     /// Of one part.
     most_buckets: usize,
 }
 
-#[derive(Clone)]
 struct Part {
     buckets: Vec<Bucket>,
     noted: usize,
@@ -35,29 +35,31 @@ impl RecentOperations {
     pub fn new(secret: &ReceiptKey, bytes: u64) -> Self {
         let key = Hash::of(&[&secret.0[..], b"recent operations"].concat()).0.as_chunks().0[0];
         let buckets = (bytes as usize / size_of::<Bucket>()).max(4);
-        let parts = vec![Part { buckets: vec![Bucket::default()], noted: 0 }; PARTS.min(buckets)];
+        let part = |_| Mutex::new(Part { buckets: vec![Bucket::default()], noted: 0 });
+        let parts = Vec::from_iter((0..PARTS.min(buckets)).map(part));
         Self { hasher: SipHasher13::new_with_key(&key), most_buckets: buckets / parts.len(), parts }
     }
 
-    fn hash(&self, id: TrackId, op: OpId) -> u64 {
+    fn hash(&self, id: TrackId, ops: &[OpId]) -> u64 {
         let mut hasher = self.hasher;
-        hasher.write(&op.0);
+        ops.iter().for_each(|op| hasher.write(&op.0));
         hasher.write_u64(u64::from(id.ix) << 1 | id.kind as u64);
         hasher.finish()
     }
 
-    pub fn find(&self, id: TrackId, op: OpId) -> Option<u64> {
-        let hash = self.hash(id, op);
-        let part = &self.parts[hash as usize % self.parts.len()];
+    /// `ops` is the operation of a link, or a change and the attempt that came with it.
+    pub fn find(&self, id: TrackId, ops: &[OpId]) -> Option<u64> {
+        let hash = self.hash(id, ops);
+        let part = self.parts[hash as usize % self.parts.len()].lock();
         let Bucket(entries) = &part.buckets[part.place(hash)];
         entries.iter().find(|entry| entry[0] == hash && entry[1] != 0).map(|entry| entry[1])
     }
 
     /// Keeps the earlier of two links of one operation, which is the one that has its id.
-    pub fn note(&mut self, id: TrackId, op: OpId, offset: u64) {
-        let hash = self.hash(id, op);
+    pub fn note(&self, id: TrackId, ops: &[OpId], offset: u64) {
+        let hash = self.hash(id, ops);
         let number = hash as usize % self.parts.len();
-        let part = &mut self.parts[number];
+        let part = &mut *self.parts[number].lock();
         let size = part.buckets.len();
         part.noted += 1;
         // Parts fill alike, so each grows at another fullness.

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::TrackId;
-use crate::storage::{ShortPosition, Storage, take};
+use crate::storage::{Compressor, ShortPosition, Storage, take};
 use crate::timeline::{Applied, Tick};
 
 /// The entry that a patch gives its file, if it only creates that, in a way that nothing can contest.
@@ -21,8 +21,10 @@ pub fn plain_create(patch: &Patch) -> Option<&Entry> {
     }
 }
 
-pub fn with_edits(head: Patch, edits: &[u8]) -> Result<Patch> {
-    head.with_edits(edits).or_else(|cause| fail!(Corrupt, "a patch in the view is damaged: {cause}"))
+/// `edits` are as they were sent or logged.
+pub fn with_edits(head: Patch, edits: &[u8], compressor: &Compressor) -> Result<Patch> {
+    let patch = head.with_edits(&compressor.expanded(edits)?);
+    patch.or_else(|cause| fail!(Corrupt, "a patch in the view is damaged: {cause}"))
 }
 
 /// An operation, as a record of some track names it.
@@ -237,6 +239,6 @@ impl<'a> Decoder<'a> {
 
     pub fn patch(&mut self, link: &Link) -> Result<Patch> {
         let (head, edits) = self.head(link)?;
-        with_edits(head, &self.storage.compressor.expand(&edits)?)
+        with_edits(head, &edits, &self.storage.compressor)
     }
 }

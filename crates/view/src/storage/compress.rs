@@ -1,5 +1,6 @@
 //! Compression of single records, with dictionaries that the view learns from its own patches.
 
+use std::borrow::Cow;
 use std::cell::RefCell;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -41,12 +42,8 @@ pub struct Compressor {
     samples: Mutex<(Vec<u8>, Vec<usize>)>,
 }
 
-/// As the edits of a patch travel to a view.
-pub fn for_sending(bytes: Vec<u8>) -> Bytes {
-    with_note(bytes, |_, _| None)
-}
-
-/// The same. If that takes a frame, `note` is given the bytes and the frame, and what it says [stays with](noted) that.
+/// As the edits of a patch travel to a view. If that takes a frame, `note` is given the bytes and the frame, and what it
+/// says [stays with](noted) that.
 pub fn with_note(bytes: Vec<u8>, note: impl FnOnce(&[u8], &[u8]) -> Option<Vec<u8>>) -> Bytes {
     let Some(mut sent) = compressed(&bytes, LONG, None) else { return uncompressed(bytes).into() };
     let end = sent.len() - 1;
@@ -68,7 +65,7 @@ fn uncompressed(mut bytes: Vec<u8>) -> Vec<u8> {
     bytes
 }
 
-/// The size of what [`for_sending`] was given.
+/// The size of what [`with_note`] was given.
 pub fn expanded_size(sent: &[u8]) -> u64 {
     match sent.split_last() {
         Some((&ZSTD, body)) => get_frame_content_size(body).ok().flatten().unwrap_or(0),
@@ -108,9 +105,9 @@ impl Compressor {
         compressed(&bytes, WORTH_TRYING, None).unwrap_or_else(|| uncompressed(bytes))
     }
 
-    /// Finishes what [`for_sending`] began.
-    pub fn compress_sent(&self, sent: &Bytes) -> Bytes {
-        let ([edits @ .., PLAIN], ..=LONG) = (&sent[..], sent.len()) else { return sent.clone() };
+    /// Finishes what [`with_note`] began, unless that is best left as it is.
+    pub fn compress_sent(&self, sent: &[u8]) -> Option<Vec<u8>> {
+        let ([edits @ .., PLAIN], WORTH_TRYING..=LONG) = (sent, sent.len()) else { return None };
         if self.is_sampling.load(Relaxed)
             && let (samples, lengths) = &mut *self.samples.lock()
             && samples.len() < SAMPLE_BYTES
@@ -120,14 +117,21 @@ impl Compressor {
         }
         let numbered =
             (ZSTD + 1..).zip(&self.dictionaries).map_while(|(number, it)| Some((number, &it.get()?.0)));
-        compressed(edits, WORTH_TRYING, numbered.last()).map_or_else(|| sent.clone(), Bytes::from)
+        compressed(edits, WORTH_TRYING, numbered.last())
     }
 
     pub fn expand(&self, stored: &Bytes) -> Result<Bytes> {
+        Ok(match self.expanded(stored)? {
+            Cow::Borrowed(plain) => stored.slice_ref(plain),
+            Cow::Owned(bytes) => bytes.into(),
+        })
+    }
+
+    pub fn expanded<'a>(&self, stored: &'a [u8]) -> Result<Cow<'a, [u8]>> {
         let expand = || {
             let (&how, body) = stored.split_last()?;
             if how == PLAIN {
-                return Some(stored.slice(..body.len()));
+                return Some(body.into());
             }
             let mut bytes = Vec::with_capacity(get_frame_content_size(body).ok()?? as usize);
             let done = DECOMPRESSOR.with_borrow_mut(|zstd| match (how - ZSTD).checked_sub(1) {
@@ -176,9 +180,9 @@ mod tests {
         let (storage, _) = Storage::open::<()>(Arc::new(ogv_disk::MemoryDisk::new(1)), "view", 0).unwrap();
         storage.compressor.learn();
         for length in [WORTH_TRYING, LONG - 1] {
-            let small = storage.compressor.compress_sent(&for_sending(vec![7; length]));
+            let small = storage.compressor.compress_sent(&with_note(vec![7; length], |_, _| None)).unwrap();
             assert_eq!(small.last(), Some(&(ZSTD + 1)));
-            assert_eq!(storage.compressor.expand(&small).unwrap(), vec![7; length]);
+            assert_eq!(storage.compressor.expanded(&small).unwrap(), vec![7; length]);
         }
     }
 }

@@ -174,12 +174,15 @@ impl Logs {
         }
     }
 
-    /// Appends to `bytes`. It stops where the file does, as no record lies partly in the buffer.
+    /// Appends to `bytes`. It stops where the file does, as no record lies partly in the buffer. One that is in the buffer
+    /// comes whole.
     fn read_up_to(&self, space: Space, offset: u64, most: u64, mut bytes: Vec<u8>) -> Result<Vec<u8>> {
         let log = self.logs[usize::from(space.0)].read();
         if let Some(start) = offset.checked_sub(log.written) {
             let rest = log.buffer.get(start as usize..).unwrap_or_default();
-            bytes.extend_from_slice(&rest[..rest.len().min(most as usize)]);
+            let mut body = rest;
+            let length = varint::take(&mut body).unwrap_or(0).min(u32::MAX.into()) as usize;
+            bytes.extend_from_slice(&rest[..rest.len().min(rest.len() - body.len() + length + CHECKSUM)]);
             return Ok(bytes);
         }
         let offsets = offset..log.written.min(offset + most);

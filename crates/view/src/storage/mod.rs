@@ -12,8 +12,7 @@ pub mod varint;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use compress::Compressor;
-pub use compress::{expanded_size, for_sending, noted, with_note};
+pub use compress::{Compressor, expanded_size, noted, with_note};
 pub use keys::{BranchKey, FileIx, Key};
 pub use log::Space;
 use log::{Ends, Logs};

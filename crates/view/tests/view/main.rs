@@ -49,9 +49,16 @@ fn open(disk: &MemoryDisk, world: &World, half: u8) -> Result<Arc<View>> {
 fn feed(view: &View, world: &World, count: usize) {
     let cut = view.cut();
     let missing = world.packs[..count].iter().filter(|pack| !cut.contains(pack.position));
-    let slices =
-        missing.map(|pack| Slice::new(pack.position, pack.rests_on.clone(), &pack.ops, view.shards()));
-    view.apply(slices.collect()).unwrap();
+    view.apply(missing.map(|pack| slice_for(view, pack)).collect()).unwrap();
+}
+
+/// As the view's own node cuts it, or for every other pack as it comes from another.
+fn slice_for(view: &View, pack: &Written) -> Slice {
+    let slice = Slice::new(pack.position, pack.rests_on.clone(), &pack.ops, view.shards());
+    if pack.position.number % 2 == 1 {
+        return slice;
+    }
+    ogv_core::codec::decode(&ogv_core::codec::encode(&slice)).unwrap()
 }
 
 /// Applies every pack, most of them long after another thread would have worked on them.
@@ -61,8 +68,7 @@ async fn feed_working_ahead(
     random: &mut StdRng,
     after_each: impl Fn(&View),
 ) {
-    let slices =
-        world.packs.iter().map(|it| Slice::new(it.position, it.rests_on.clone(), &it.ops, view.shards()));
+    let slices = world.packs.iter().map(|pack| slice_for(view, pack));
     let (mut waiting, mut done) = (Vec::from_iter(slices), 0);
     while !waiting.is_empty() {
         let ahead = random.gen_range(done..=waiting.len().min(done + 12));

@@ -15,7 +15,7 @@ pub use cores::Cores;
 use futures::future::BoxFuture;
 pub use memory::{DiskFaults, MemoryDisk};
 pub use real::{RealDisk, make_directories, sync_name};
-pub use threads::{background, blocking, is_repeatable};
+pub use threads::{aside, background, blocking, is_repeatable};
 
 /// Names are relative, with `/` between their parts. Directories are made as needed.
 pub trait Disk: Send + Sync {

@@ -29,6 +29,14 @@ pub async fn background<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'st
     run_on(|| BACKGROUND.handle().clone(), work).await
 }
 
+/// Offers work to another thread, and does not wait for it. It may never be done. With no such threads, it is done at once.
+pub fn aside(work: impl FnOnce() + Send + 'static) {
+    match Handle::try_current().ok().filter(|_| !is_repeatable()) {
+        Some(pool) => drop(pool.spawn_blocking(work)),
+        None => work(),
+    }
+}
+
 /// Whether all work runs on this one thread. Nothing may then depend on how long it really takes.
 pub fn is_repeatable() -> bool {
     Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread

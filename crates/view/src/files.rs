@@ -221,6 +221,12 @@ impl Files {
         self.shards.contains(Shard::of_file(file))
     }
 
+    /// Looks up many at once, so that their misses of the processor's cache overlap.
+    pub fn find_each<'a>(&self, sought: impl Iterator<Item = (FileId, &'a mut Option<FileIx>)>) {
+        let table = self.read();
+        sought.filter(|(_, ix)| ix.is_none()).for_each(|(id, ix)| *ix = table.find(id));
+    }
+
     /// Only whoever applies packs may call this.
     pub fn find_or_add(&self, id: FileId) -> FileIx {
         self.find(id).unwrap_or_else(|| {

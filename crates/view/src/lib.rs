@@ -54,6 +54,7 @@ mod trial;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+pub use apply::Help;
 pub use auth::{Catalog, Guard};
 pub use check::{Checked, Checking};
 pub use conflicts::{From, Heard, Listing, Making, Sought};

@@ -71,7 +71,7 @@ struct Own {
 pub struct Member {
     pub ix: FileIx,
     pub track: TrackKind,
-    /// Where the log has its patch.
+    /// Where the log has its patch, if that is staged or of a name.
     pub at: u64,
     /// If they are claimed: the operation of each, and its index there.
     pub edits: Vec<(Whose, u32)>,

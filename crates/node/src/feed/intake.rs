@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use ogv_core::Result;
 use ogv_disk::blocking;
-use ogv_view::Slice;
+use ogv_view::{Help, Slice};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -15,6 +15,8 @@ use tokio::time::Instant;
 use crate::feed::ViewFeed;
 
 pub const WORKERS: usize = 3;
+/// About 120 operations of the usual size, which one thread applies in 3 ms.
+const RUNS_WORTH_HELP: usize = 6;
 /// A view has a backlog while so much waits in its inbox.
 const BACKLOG_BYTES: usize = 4 << 20;
 
@@ -30,6 +32,11 @@ pub struct Intake {
 impl Intake {
     pub fn new(run_bytes: usize) -> Self {
         Self { run_bytes, ..Self::default() }
+    }
+
+    /// A batch grows while the one before is applied, so a large one shows that one thread is not enough.
+    pub fn help_for(&self, weight: usize) -> Help {
+        if weight >= RUNS_WORTH_HELP * self.run_bytes { Help::Threads } else { Help::None }
     }
 }
 

@@ -374,7 +374,7 @@ impl ViewFeed {
                 continue;
             }
             lag.busy_since.lock().get_or_insert_with(Instant::now);
-            self.live.apply(slices, weight).await?;
+            self.live.apply(slices, weight, self.intake.help_for(weight)).await?;
             tokio::task::coop::consume_budget().await;
         }
     }

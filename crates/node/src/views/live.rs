@@ -8,7 +8,7 @@ use ogv_core::api::Target;
 use ogv_core::{Code, Cut, Error, Hash, Result, ShardSet, Token, Wanted, WantedConflicts, codec, fail};
 use ogv_disk::blocking;
 use ogv_net::{Lease, Need};
-use ogv_view::{Catalog, Slice, Snapshot, View};
+use ogv_view::{Catalog, Help, Slice, Snapshot, View};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedMutexGuard};
 use tokio::time::{Instant, sleep, timeout};
@@ -137,7 +137,7 @@ impl LiveView {
     }
 
     /// Applies `slices`, which weigh `weight`, and wakes the requests that wait for them.
-    pub async fn apply(&self, slices: Vec<Slice>, weight: usize) -> Result<()> {
+    pub async fn apply(&self, slices: Vec<Slice>, weight: usize, help: Help) -> Result<()> {
         let (view, applying, is_gaining) = (self.view.clone(), self.pause().await, self.is_gaining);
         self.lag.begin_batch();
         if self.is_closed.load(Ordering::Acquire) {
@@ -147,7 +147,7 @@ impl LiveView {
             if is_gaining || slices.iter().any(|slice| view.is_long(slice)) { usize::MAX } else { weight };
         let apply = move || {
             let _applying = applying;
-            if is_gaining { view.backfill(slices) } else { view.apply(slices) }
+            if is_gaining { view.backfill(help, slices) } else { view.apply_with(help, slices) }
         };
         sized(weight, apply).await?;
         self.waiters.wake(&self.view.cut());

@@ -50,6 +50,25 @@ impl Rows {
     }
 }
 
+/// What a claim would put in the tree.
+pub struct Lands {
+    claim: OpId,
+    /// The first version of its change, and the version at which it is an attempt.
+    change: OpId,
+    attempted: Option<OpId>,
+    others: Vec<OpId>,
+}
+
+impl Lands {
+    pub fn of(claim: &ClaimOutline) -> Self {
+        let (change, attempted) = (claim.age().first, claim.attempt().map(|it| it.change));
+        let others = claim.lists.iter().map(|it| it.op).chain([change]);
+        let mut others = Vec::from_iter(others.filter(|op| *op != claim.id));
+        others.dedup();
+        Self { claim: claim.id, change, attempted, others }
+    }
+}
+
 /// What is kept of a claim or a part.
 #[derive(Default)]
 struct Listed {
@@ -132,16 +151,17 @@ impl History {
         Ok(())
     }
 
-    pub fn add_claim(&self, claim: &ClaimOutline, rows: &mut Rows) -> Result<()> {
-        let (mut listed, change) = (self.listed(claim.id)?.unwrap_or_default(), claim.age().first);
-        listed.rows.0.append(&mut rows.of(claim.id).0);
-        listed.change = Some(change);
-        listed.others =
-            claim.lists.iter().map(|it| it.op).chain([change]).filter(|op| *op != claim.id).collect();
-        listed.others.dedup();
+    pub fn add_claim(
+        &self,
+        Lands { claim, change, others, attempted }: Lands,
+        rows: &mut Rows,
+    ) -> Result<()> {
+        let mut listed = self.listed(claim)?.unwrap_or_default();
+        listed.rows.0.append(&mut rows.of(claim).0);
+        (listed.change, listed.others) = (Some(change), others);
         // In a large region, most views have no row of it or of what it lands. Nor does an attempt need one to say
         // that it lands just its own change.
-        let (mut has_rows, attempted) = (!listed.rows.0.is_empty(), claim.attempt().map(|it| it.change));
+        let mut has_rows = !listed.rows.0.is_empty();
         if !has_rows && attempted == Some(change) && listed.others == [change] {
             return Ok(());
         }
@@ -149,7 +169,7 @@ impl History {
             has_rows = has_rows || self.storage.rows.has(&Key::Landing(other).bytes())?;
         }
         if has_rows {
-            self.save(claim.id, &listed);
+            self.save(claim, &listed);
         }
         Ok(())
     }

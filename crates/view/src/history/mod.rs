@@ -13,7 +13,7 @@ use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 
 use landings::Copies;
-pub use landings::Rows;
+pub use landings::{Lands, Rows};
 use ogv_core::api::{COMMIT_LABEL, LogCursor, LogFilter, ON_TIME, indexed_value};
 use ogv_core::{Cut, Hash, OpId, Position, Result, TrackKind, codec};
 use smallvec::SmallVec;

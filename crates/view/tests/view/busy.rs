@@ -185,6 +185,8 @@ fn reads_checkpoints_and_commits_overlap_with_applying() {
                 })
             });
             let _ends_the_others = SetOnDrop(is_done);
+            let helpers = tokio::runtime::Runtime::new().unwrap();
+            let _lanes_use_them = helpers.enter();
             for fed in 2..=crowd.world.packs.len() {
                 let before = reads.load(SeqCst);
                 feed(view, &crowd.world, fed);

@@ -19,7 +19,7 @@ use ogv_core::*;
 use ogv_disk::MemoryDisk;
 use ogv_edit::{About, Draft};
 use ogv_reduce::Repository;
-use ogv_view::{Config, Effort, Slice, Snapshot, Sought, View};
+use ogv_view::{Config, Effort, Help, Slice, Snapshot, Sought, View};
 use rand::prelude::*;
 use world::{World, Written};
 
@@ -49,7 +49,8 @@ fn open(disk: &MemoryDisk, world: &World, half: u8) -> Result<Arc<View>> {
 fn feed(view: &View, world: &World, count: usize) {
     let cut = view.cut();
     let missing = world.packs[..count].iter().filter(|pack| !cut.contains(pack.position));
-    view.apply(missing.map(|pack| slice_for(view, pack)).collect()).unwrap();
+    let help = if count % 2 == 1 { Help::Threads } else { Help::None };
+    view.apply_with(help, missing.map(|pack| slice_for(view, pack)).collect()).unwrap();
 }
 
 /// As the view's own node cuts it, or for every other pack as it comes from another.
@@ -74,7 +75,7 @@ async fn feed_working_ahead(
         let ahead = random.gen_range(done..=waiting.len().min(done + 12));
         view.work_ahead(&mut waiting[done..ahead]).unwrap();
         let batch = waiting.len().min(random.gen_range(1..8));
-        view.apply(waiting.drain(..batch).collect()).unwrap();
+        view.apply_with(Help::Threads, waiting.drain(..batch).collect()).unwrap();
         done = ahead.saturating_sub(batch);
         after_each(view);
         match random.gen_range(0..3) {

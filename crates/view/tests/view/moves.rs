@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ogv_core::*;
 use ogv_disk::MemoryDisk;
-use ogv_view::{Slice, View};
+use ogv_view::{Help, Slice, View};
 use rand::prelude::*;
 
 use crate::world::World;
@@ -55,7 +55,7 @@ fn step(view: &View, wanted: ShardSet, world: &World, most: usize) {
                 cut.add(pack.position);
                 slices.push(Slice::new(pack.position, pack.rests_on.clone(), &pack.ops, shards));
             }
-            view.backfill(slices).unwrap();
+            view.backfill(Help::Threads, slices).unwrap();
             view.finish_gain();
         }
         None if view.is_shedding() => (0..most.min(512)).for_each(|_| view.shed().unwrap()),

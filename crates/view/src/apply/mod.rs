@@ -1,9 +1,18 @@
 //! Moving the view to a larger cut. Every patch takes the same way: it is compressed, logged at the end of its
 //! track's chain, and shown to readers when the table of files moves on. Nothing is reduced here.
+//!
+//! One thread goes through the packs in order, and sees to names and sets. It leaves the chains of content and the
+//! indexes of operations to [lanes](lane), and publishes the batch once those are done.
+
+mod indexing;
+mod lane;
+mod linking;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::api::LogCursor;
+use indexing::{Indexer, Indexing};
+use lane::Lane;
+use linking::{Linked, Linker, Linking};
 use ogv_core::branch::{Merge, Uncredited};
 use ogv_core::{ClaimKind, Edit, EditId, OpId, Patch, Result, Role, ShardSet, Step, TrackKind};
 use rustc_hash::FxHashMap;
@@ -13,16 +22,26 @@ use crate::auth::Event;
 use crate::chain::{Chain, Incoming};
 use crate::conflicts::Stir;
 use crate::files::{File, Place};
-use crate::history::{Rows, Work};
+use crate::history::{Lands, Work};
 use crate::sets::{Effect, FEW_TRACKS, Kind, Member, Whose};
 use crate::shards::Pass;
 use crate::slice::{ClaimOutline, Item, Piece, Slice, TrackPatch};
 use crate::storage::FileIx;
-use crate::timeline::{Advance, Applied, Dated};
+use crate::timeline::{Advance, Applied, Tick};
+
+/// With so many, none has more to do than the thread that feeds them.
+const CONTENT_LANES: usize = 2;
+/// A lane offers other threads at most so many jobs at a time, and no more than one for so many pieces of the batch.
+const LARGEST_LOT: usize = 48;
+const PIECES_PER_JOB_OF_A_LOT: usize = 8;
+/// The table of files is locked for so many look-ups at a time.
+const PIECES_PER_LOCK: usize = 256;
 
 /// A file that a batch changes, as it will be.
 struct Touched {
+    /// The end of its content is only known once the lanes are done.
     file: File,
+    has_content_link: bool,
     /// Whether it may have come to have a conflict, and whether by more than its name.
     may_conflict: bool,
     has_content: bool,
@@ -33,8 +52,8 @@ struct Batch<'a> {
     view: &'a View,
     pass: Pass,
     pack: Applied,
-    time: Dated,
-    rows: Rows,
+    index: Lane<Indexer>,
+    content: Vec<Lane<Linker>>,
     /// The steps that this pack has had.
     steps: BTreeSet<(OpId, Step)>,
     touched: FxHashMap<FileIx, Touched>,
@@ -43,6 +62,24 @@ struct Batch<'a> {
     /// Those of the last claim that came. Its first attempt may come next.
     last_members: Vec<Member>,
     events: Vec<Event>,
+}
+
+/// A batch that only remains to be shown to readers.
+struct Done {
+    tick: Tick,
+    touched: FxHashMap<FileIx, Touched>,
+    events: Vec<Event>,
+}
+
+/// Whether other threads may take a part of applying some slices. That only pays if they are many.
+#[derive(Clone, Copy)]
+pub enum Help {
+    None,
+    Threads,
+}
+
+fn patches(pieces: &mut [Piece]) -> impl Iterator<Item = &mut TrackPatch> {
+    pieces.iter_mut().filter_map(|Piece(item)| if let Item::Patch(patch) = item { Some(patch) } else { None })
 }
 
 fn ascending(touched: &FxHashMap<FileIx, Touched>) -> Vec<(FileIx, &Touched)> {
@@ -54,43 +91,53 @@ fn ascending(touched: &FxHashMap<FileIx, Touched>) -> Vec<(FileIx, &Touched)> {
 impl View {
     /// Makes [`View::apply`] quicker for these slices. Any number of calls may run at once, and beside it.
     pub fn work_ahead(&self, slices: &mut [Slice]) -> Result<()> {
-        for Piece(item) in slices.iter_mut().flat_map(|slice| &mut slice.pieces) {
-            if let Item::Patch(patch) = item {
-                patch.patch.compress(&self.storage.compressor);
-            }
+        for slice in slices {
+            self.find_files(&mut slice.pieces);
+            patches(&mut slice.pieces).for_each(|it| it.patch.compress(&self.storage.compressor));
         }
         Ok(())
+    }
+
+    fn find_files(&self, pieces: &mut [Piece]) {
+        for some in pieces.chunks_mut(PIECES_PER_LOCK) {
+            self.files.find_each(patches(some).map(|patch| (patch.file, &mut patch.ix)));
+        }
     }
 
     /// Applies slices, each after those that it depends on. Readers see all of them or none. After an error the
     /// view stays as it was, and must be opened again before it can move on.
     pub fn apply(&self, slices: Vec<Slice>) -> Result<()> {
+        self.apply_with(Help::None, slices)
+    }
+
+    pub fn apply_with(&self, help: Help, slices: Vec<Slice>) -> Result<()> {
         let _one_at_a_time = self.applying.lock();
         self.storage.check()?;
-        let (mut batch, mut advance) = (Batch::new(self, self.shards(), false), self.timeline.begin());
-        batch.touched.reserve(slices.iter().map(|slice| slice.pieces.len()).sum::<usize>() / 2);
+        let (mut batch, mut advance) =
+            (Batch::new(self, self.shards(), false, help, &slices), self.timeline.begin());
         let add = |slice: Slice| {
             batch.add(
                 self.timeline.add(&mut advance, slice.position, &slice.rests_on, slice.time)?,
                 slice.pieces,
             )
         };
-        slices.into_iter().try_for_each(add).inspect_err(|_| self.storage.break_off())?;
-        batch.publish(advance);
+        let added = slices.into_iter().try_for_each(add).and_then(|()| batch.finish());
+        added.inspect_err(|_| self.storage.break_off())?.publish(self, advance);
         self.storage.make_room()
     }
 
     /// Applies slices for the shards that it is gaining. Each [comes after](View::comes_after) those before.
-    pub fn backfill(&self, slices: Vec<Slice>) -> Result<()> {
+    pub fn backfill(&self, help: Help, slices: Vec<Slice>) -> Result<()> {
         let applying = self.applying.lock();
         self.storage.check()?;
         let (shards, mut cut) = self.gaining().expect("it is gaining shards");
-        let mut batch = Batch::new(self, shards, true);
+        let mut batch = Batch::new(self, shards, true, help, &slices);
         let add = |Slice { position, pieces, .. }| {
             cut.add(position);
             if pieces.is_empty() { Ok(()) } else { batch.add(self.timeline.applied(position)?, pieces) }
         };
-        slices.into_iter().try_for_each(add).inspect_err(|_| self.storage.break_off())?;
+        let added = slices.into_iter().try_for_each(add).and_then(|()| batch.finish());
+        let batch = added.inspect_err(|_| self.storage.break_off())?;
         let touched = ascending(&batch.touched);
         let edited = Vec::from_iter(touched.iter().filter(|(_, it)| it.may_conflict).map(|&(ix, _)| ix));
         for (ix, Touched { file, .. }) in touched {
@@ -122,37 +169,49 @@ impl View {
 }
 
 impl<'a> Batch<'a> {
-    fn new(view: &'a View, shards: ShardSet, is_backfill: bool) -> Self {
-        let (pack, time, rows, steps, touched, gathered, last_members, events) = Default::default();
+    fn new(view: &'a View, shards: ShardSet, is_backfill: bool, help: Help, slices: &[Slice]) -> Self {
+        let pieces = slices.iter().map(|slice| slice.pieces.len()).sum::<usize>();
+        let (lot, lanes) = match help {
+            Help::None => (usize::MAX, 1),
+            Help::Threads => ((pieces / PIECES_PER_JOB_OF_A_LOT).clamp(1, LARGEST_LOT), CONTENT_LANES),
+        };
+        let linker = || Linker { chains: view.chains.clone(), ends: FxHashMap::default() };
+        let (pack, steps, gathered, last_members, events) = Default::default();
         Self {
             view,
             pass: Pass { shards, is_backfill },
             pack,
-            time,
-            rows,
+            index: Lane::new(
+                Indexer::new(view.operations.clone(), view.history.clone()),
+                lot,
+                pieces + slices.len(),
+            ),
+            content: (0..lanes).map(|_| Lane::new(linker(), lot, pieces / 2)).collect(),
             steps,
-            touched,
+            touched: FxHashMap::with_capacity_and_hasher(pieces / 2, Default::default()),
             gathered,
             last_members,
             events,
         }
     }
 
-    fn add(&mut self, pack: Applied, pieces: Vec<Piece>) -> Result<()> {
+    fn add(&mut self, pack: Applied, mut pieces: Vec<Piece>) -> Result<()> {
         (self.pack, self.steps) = (pack, BTreeSet::new());
-        self.time = self.view.timeline.dated(pack.position)?;
+        if !pieces.is_empty() {
+            self.index.push(Indexing::Pack(pack, self.view.timeline.dated(pack.position)?));
+        }
+        self.view.find_files(&mut pieces);
         pieces.into_iter().try_for_each(|Piece(item)| self.add_item(item))
     }
 
-    fn cursor(&self, place: u32) -> LogCursor {
-        LogCursor {
-            time: self.time.time,
-            set_back: self.time.set_back,
-            height: self.pack.height,
-            position: self.pack.position,
-            place,
-            stored: None,
+    fn finish(self) -> Result<Done> {
+        let Batch { index, content, pack, mut touched, events, .. } = self;
+        for lane in content {
+            for (ix, chain) in lane.finish()?.ends {
+                touched.get_mut(&ix).expect("it was touched for its link").file.content = chain;
+            }
         }
+        index.finish().map(|_| Done { tick: pack.tick, touched, events })
     }
 
     /// Those of a set's members that this pass is for.
@@ -172,16 +231,12 @@ impl<'a> Batch<'a> {
     }
 
     fn add_item(&mut self, item: Item) -> Result<()> {
-        let (View { operations, history, sets, .. }, pack) = (self.view, self.pack);
+        let (sets, pack) = (&self.view.sets, self.pack);
         match item {
-            Item::Operation(sighting) => {
-                if operations.add(sighting.id, sighting.is_staged, pack)? {
-                    history.add_operation(&sighting, self.cursor(sighting.place), &mut self.rows);
-                }
-            }
+            Item::Operation(sighting) => self.index.push(Indexing::Operation(sighting)),
             Item::Patch(patch) => self.add_patch(patch)?,
             Item::Part(op, claimant) => {
-                history.add_part(op, &mut self.rows)?;
+                self.index.push(Indexing::Part(op));
                 sets.add_part(op, claimant, self.gathered.remove(&op).unwrap_or_default(), self.pass)?
             }
             Item::Claim(claim) => self.add_claim(*claim)?,
@@ -190,15 +245,15 @@ impl<'a> Batch<'a> {
                     for Member { ix, track, at, effect, .. } in
                         self.add_step((part, Kind::Staged), Step::Publish, op)?.0
                     {
-                        let (chains, file) = (&self.view.chains, self.touch(ix, track, effect, true));
-                        chains.link_parked(file.track(ix, track), file.chain_mut(track), pack, at);
+                        self.touch(ix, track, effect, true);
+                        self.add_link(ix, track, Linked::Parked(at));
                     }
                 }
             }
             Item::Step { op, claim, step } => {
                 let (mut members, change) = self.add_step((claim, Kind::Claim), step, op)?;
                 if step == Step::Publish {
-                    history.add_publish(claim, change, self.cursor(0))?;
+                    self.index.push(Indexing::Publish(claim, change));
                 }
                 if let (Step::Publish, Some(change)) = (step, change) {
                     self.view.branches.add_publish(change, pack, self.pass)?;
@@ -240,16 +295,13 @@ impl<'a> Batch<'a> {
             mut patch,
             ix,
         } = patch;
-        let View { storage, files, namespace, history, chains, .. } = self.view;
+        let View { storage, files, namespace, chains, .. } = self.view;
         let (ix, op) = (ix.unwrap_or_else(|| files.find_or_add(file)), patch.head.op);
         let head = &patch.head;
-        if self.pass.has_track(file, TrackKind::Content)
-            && history.add_patch(ix, (op, head.stamp), self.cursor(place), &mut self.rows)
-        {
-            history.add_work(if file.0.op == op { Work::Created } else { Work::Edited }, head.author, ix);
-        }
         if self.pass.has_track(file, TrackKind::Content) {
-            credited.into_iter().for_each(|author| history.add_work(Work::Edited, author, ix));
+            let work = Some((if file.0.op == op { Work::Created } else { Work::Edited }, head.author));
+            self.index.push(Indexing::InLog { ix, op, stamp: head.stamp, place, work });
+            credited.into_iter().for_each(|author| self.index.push(Indexing::Credit(author, ix)));
         }
         if !self.pass.has_track(file, track) {
             return Ok(());
@@ -378,8 +430,8 @@ impl<'a> Batch<'a> {
     }
 
     /// Notes whose work the edits of a merge are, where no credit says that.
-    fn add_merge(&self, merge: &Merge) -> Result<()> {
-        let View { sets, files, history, conflicts, .. } = self.view;
+    fn add_merge(&mut self, merge: &Merge) -> Result<()> {
+        let View { sets, files, conflicts, .. } = self.view;
         conflicts.purposes.add_merge(merge);
         let works = conflicts.purposes.uncredited(merge)?;
         let tracks = Uncredited::by_track(&works);
@@ -392,7 +444,7 @@ impl<'a> Batch<'a> {
                     conflicts.purposes.add_authors(EditId { op, index }, &authors);
                 }
                 if self.pass.has_track(file, TrackKind::Content) {
-                    authors.into_iter().for_each(|author| history.add_work(Work::Edited, author, ix));
+                    authors.into_iter().for_each(|author| self.index.push(Indexing::Credit(author, ix)));
                 }
             }
         }
@@ -401,31 +453,38 @@ impl<'a> Batch<'a> {
 
     /// A change is in the logs of the files of its parts too.
     fn add_to_logs(&mut self, claim: &ClaimOutline) -> Result<()> {
-        let (View { sets, files, history, .. }, at) = (self.view, self.cursor(claim.place));
+        let (View { sets, files, .. }, &ClaimOutline { id: op, stamp, place, .. }) = (self.view, claim);
         for part in BTreeSet::from_iter(claim.lists.iter().filter(|_| claim.first.is_none()).map(|it| it.op))
         {
             for ix in BTreeSet::from_iter(sets.get(part)?.unwrap_or_default().members.iter().map(|it| it.ix))
             {
                 if self.pass.has_track(files.get(ix).id, TrackKind::Content) {
-                    history.add_patch(ix, (claim.id, claim.stamp), at, &mut self.rows);
+                    self.index.push(Indexing::InLog { ix, op, stamp, place, work: None });
                 }
             }
         }
-        history.add_claim(claim, &mut self.rows)
+        self.index.push(Indexing::Claim(Lands::of(claim)));
+        Ok(())
     }
 
     fn touched(&mut self, ix: FileIx) -> &mut Touched {
-        let untouched = || Touched { file: self.view.files.get(ix), may_conflict: false, has_content: false };
+        let untouched = || Touched {
+            file: self.view.files.get(ix),
+            has_content_link: false,
+            may_conflict: false,
+            has_content: false,
+        };
         self.touched.entry(ix).or_insert_with(untouched)
     }
 
     /// The file, for a new link on one of its tracks. Unless that `is_news`, it changes no conflict that is indexed.
     fn touch(&mut self, ix: FileIx, track: TrackKind, effect: Effect, is_news: bool) -> &mut File {
         let tick = self.pack.tick;
-        let Touched { file, may_conflict, has_content } = self.touched(ix);
+        let Touched { file, has_content_link, may_conflict, has_content } = self.touched(ix);
+        let is_first = file.chain(track).tail == 0 && !(track == TrackKind::Content && *has_content_link);
         file.content_links = file.content_links.saturating_add((track == TrackKind::Content).into());
         file.has_more_names |= track == TrackKind::Name && file.names.tail != 0;
-        if let (Effect::Creates(place), 0) = (effect, file.chain(track).tail) {
+        if let (Effect::Creates(place), true) = (effect, is_first) {
             if track == TrackKind::Name {
                 (file.renamed, file.place) = (tick, place);
             }
@@ -440,23 +499,33 @@ impl<'a> Batch<'a> {
         file
     }
 
-    /// Logs a patch at the end of its chain, and gives its offset.
-    fn link(&mut self, ix: FileIx, track: TrackKind, effect: Effect, mut patch: Box<Incoming>) -> u64 {
-        let Batch { view: View { chains, .. }, pack, pass, .. } = *self;
+    /// Logs a patch at the end of its chain, and gives its offset if it is of a name.
+    fn link(&mut self, ix: FileIx, track: TrackKind, effect: Effect, patch: Box<Incoming>) -> u64 {
         // A new change is in no index while it is pending, so it is reduced together with its step.
         let is_new_change = matches!(patch.head.role, Role::Attempted(age, _) if age.first == patch.head.op);
-        let file = self.touch(ix, track, effect, !is_new_change);
-        let (id, chain) = (file.track(ix, track), file.chain_mut(track));
-        chains.link(id, chain, pack, &mut patch);
-        if pass.has_track(id.file, TrackKind::Content) && !matches!(effect, Effect::Creates(_)) {
-            chains.keep_fresh(id, chain.tail, patch);
-        }
-        chain.tail
+        let file = self.touch(ix, track, effect, !is_new_change).id;
+        let is_due = self.pass.has_track(file, TrackKind::Content) && !matches!(effect, Effect::Creates(_));
+        self.add_link(ix, track, Linked::New(patch, is_due))
     }
 
-    fn publish(self, advance: Advance) {
-        let Batch { view, pack, touched, events, .. } = self;
-        let (before, tick) = (view.timeline.tick(), pack.tick);
+    /// The same for a file that has been [touched](Batch::touch).
+    fn add_link(&mut self, ix: FileIx, track: TrackKind, patch: Linked) -> u64 {
+        let (view, pack, lane) = (self.view, self.pack, ix as usize % self.content.len());
+        let Touched { file, has_content_link, .. } = self.touched(ix);
+        let (id, chain) = (file.track(ix, track), file.content);
+        if track == TrackKind::Name {
+            patch.add_to(&view.chains, id, &mut file.names, pack);
+            return file.names.tail;
+        }
+        *has_content_link = true;
+        self.content[lane].push(Linking { id, chain, pack, patch });
+        0
+    }
+}
+
+impl Done {
+    fn publish(self, view: &View, advance: Advance) {
+        let (Done { tick, touched, events }, before) = (self, view.timeline.tick());
         let touched = ascending(&touched);
         let was_named = |&(ix, it): &(FileIx, &Touched)| (it.file.names.tick > before).then_some(ix);
         let stirred = view.namespace.paths.stir(Vec::from_iter(touched.iter().filter_map(was_named)), tick);
@@ -465,7 +534,7 @@ impl<'a> Batch<'a> {
             events.into_iter().for_each(|event| catalog.record(event, &view.storage.rows));
         }
         let (mut table, mut index) = (view.files.write(), view.conflicts.index.lock());
-        for (ix, &Touched { file: ref new, may_conflict, has_content }) in touched {
+        for (ix, &Touched { file: ref new, may_conflict, has_content, .. }) in touched {
             table.change(ix).move_on(new);
             if view.serves(new.id) {
                 table.note_change(ix, tick);

@@ -499,7 +499,7 @@ impl Draft {
     ) -> Result<()> {
         if entry.is_none() && view.entry.is_some() {
             self.account.remove(view, &lines_of(view, &view.lines));
-            self.ousted.extend(taken.is_empty().then_some(view.file));
+            self.deciding.ousted.extend(taken.is_empty().then_some(view.file));
         }
         self.file(view).is_claimed |= taken.iter().any(|each| each.claimed);
         self.file(view).name(view, entry, &Vec::from_iter(taken.iter().map(|each| each.source)))

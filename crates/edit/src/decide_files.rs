@@ -40,7 +40,7 @@ impl Draft {
             _ => fail!(Ambiguous, "the file was deleted and also edited"; "keep one of the two"),
         };
         if restore {
-            self.ousted.insert(view.file);
+            self.deciding.ousted.insert(view.file);
             self.revive(view)?;
             return self.fit_link(view);
         }
@@ -353,8 +353,8 @@ impl Draft {
             // Only what is done to its name needs them.
             name.map(|_| lines_of(view, &view.lines)).unwrap_or_default()
         };
-        if is_new && merged.is_none() && !self.moves.is_empty() {
-            self.tally.add(view, balance(&[], lines), balance(&[], lines), |_| false);
+        if is_new && merged.is_none() && !self.findings.moves.is_empty() {
+            self.deciding.tally.add(view, balance(&[], lines), balance(&[], lines), |_| false);
         }
         if is_merged
             && name.is_some_and(|(name, _)| !case.is_named_by_its_undo(view, name))

@@ -5,19 +5,18 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use ogv_core::{
-    Age, Basis, Blob, ConflictId, Contender, Edit, EditId, Entry, FileId, FileView, Hash, Manner, Mode, OpId,
-    Piece, PublicKey, Receipt, RepoPath, Result, Source, SourceIx, Span, TrackKind, fail, limits,
-    split_lines,
+    Age, Basis, Blob, Contender, Edit, EditId, Entry, FileId, FileView, Hash, Manner, Mode, OpId, Piece,
+    Receipt, RepoPath, Result, Source, SourceIx, Span, TrackKind, fail, limits, split_lines,
 };
-use rustc_hash::FxHashMap;
 
 use crate::hunks::{Copied, FileDraft, replacement, require_lines, require_whole};
 use crate::line::{Line, ending, finished, is_same_text, lines_of, unmarked};
+use crate::purposes::{Deciding, Findings, Undoing};
 use crate::replacement::Replacement;
 use crate::rewrite::Rewrite;
 use crate::split::outgrows_an_edit;
 use crate::swaps::{moved_records, spending};
-use crate::{Account, Change, diff_lines, is_binary, lacks_lines, substituted};
+use crate::{Account, Change, Sparse, diff_lines, is_binary, lacks_lines, substituted};
 
 /// What will become one visible change. Calls about one file's content must share one view of it.
 /// A call that changes nothing adds nothing.
@@ -33,49 +32,15 @@ pub struct Draft {
     pub(crate) reopened: BTreeMap<Option<OpId>, Vec<Edit>>,
     /// Besides what its files' drafts know.
     pub(crate) copied: Copied,
-    /// Of an undo, what it takes back.
-    pub targets: Targets,
-    /// In each file, the targets of earlier undos whose lines an undo takes back for them.
-    pub(crate) finished: BTreeMap<FileId, BTreeSet<OpId>>,
-    /// Of an undo, the files in which it leaves lines or a name, because others have since changed them or taken
-    /// the old path.
-    pub outdone: BTreeSet<FileId>,
-    /// Of an undo, the texts that [do not add up](Draft::name_lookalikes) in each file.
-    pub(crate) lookalikes: BTreeMap<FileId, crate::lookalikes::Lookalikes>,
-    /// Of an undo, the conflicts that it opens again, by the ids that they had.
-    pub reopens: BTreeSet<ConflictId>,
-    /// Of an undo, the held copies that outlive the undos which made them, as nothing else has their lines.
-    pub spared: BTreeSet<ogv_core::EditId>,
     /// Files that may end up in a conflict over their path, because the draft means them to.
     pub tolerant: BTreeSet<FileId>,
-    /// Of a decision, the files that it takes out of the tree without settling an edit there.
-    pub(crate) ousted: BTreeSet<FileId>,
-    /// Of a decision, what it is to say of some held edits.
-    pub(crate) treated: BTreeMap<EditId, crate::Treatment>,
-    /// Of a decision, the key of each grant that has written in its files.
-    pub keys: FxHashMap<OpId, PublicKey>,
-    /// Of a decision, the held undos that [may have lost to another](crate::may_be_lost_undos), with all their operations.
-    pub undos: BTreeMap<OpId, ogv_core::Signed>,
-    /// Of a decision that has such undos, the lines that held edits would bring back.
-    pub(crate) waiting: rustc_hash::FxHashSet<crate::line::LineId>,
-    /// Of a decision, the lines that its rivals and its [later writers](crate::later_writers) have moved.
-    pub moves: crate::LineMoves,
-    /// Of a decision, what its caller must [hold against those](Draft::check_tally).
-    pub tally: crate::Tally,
-    /// Of a decision, the lines that those later writers have only added.
-    pub inserted: crate::Insertions,
-    /// Of a decision, what its caller must still check before it is signed.
-    pub recounts: Vec<crate::Recount>,
-    /// It is a bot's, which reads no earlier version. It leaves open what does not add up without one.
-    pub(crate) is_routine: bool,
-    /// Of a decision, what the writers that [may have twins](crate::may_have_twins) replace.
-    pub replaces: Replaces,
+    pub undoing: Sparse<Undoing>,
+    pub findings: Sparse<Findings>,
+    pub deciding: Sparse<Deciding>,
     /// The least stamp that it should be signed with.
     pub not_before: u64,
     /// The same for an undo that names files after their deletes. Its edits show that order too, so it can do without.
     pub after_deletes: u64,
-    /// Whether an undo also takes back lines in a deleted file, so that they are not there if a decision restores it.
-    pub edits_deleted: bool,
     pub claiming: Claiming,
     pub account: Account,
 }
@@ -88,7 +53,11 @@ impl Draft {
     /// Whether one key signed both, which may have been renewed between them.
     pub fn have_one_author(&self, a: &Source, b: &Source) -> bool {
         a.author == b.author
-            || self.keys.get(&a.author).is_some_and(|key| self.keys.get(&b.author) == Some(key))
+            || self
+                .findings
+                .keys
+                .get(&a.author)
+                .is_some_and(|key| self.findings.keys.get(&b.author) == Some(key))
     }
 
     /// Whether it may hold an edit of this existing file.
@@ -347,15 +316,7 @@ impl Draft {
 
     /// Makes a change to other files, and adds it only if it succeeds.
     pub(crate) fn apart(&mut self, make: impl FnOnce(&mut Draft) -> Result<()>) -> Result<()> {
-        let mut other = Draft {
-            keys: self.keys.clone(),
-            undos: self.undos.clone(),
-            waiting: self.waiting.clone(),
-            moves: self.moves.clone(),
-            inserted: self.inserted.clone(),
-            replaces: self.replaces.clone(),
-            ..Draft::new()
-        };
+        let mut other = Draft { findings: self.findings.clone(), ..Draft::new() };
         make(&mut other).and_then(|()| self.join(other))
     }
 
@@ -370,10 +331,7 @@ impl Draft {
         self.receipts.extend(other.receipts);
         self.copied.join(&other.copied);
         self.tolerant.extend(other.tolerant);
-        self.ousted.extend(other.ousted);
-        self.recounts.extend(other.recounts);
-        self.tally.join(other.tally);
-        self.treated.extend(other.treated);
+        other.deciding.into_inner().into_iter().for_each(|it| self.deciding.join(it));
         self.not_before = self.not_before.max(other.not_before);
         self.after_deletes = self.after_deletes.max(other.after_deletes);
         self.account.join(other.account);
@@ -566,9 +524,3 @@ pub struct Claiming {
     pub listed: Vec<EditId>,
     pub read: Option<Basis>,
 }
-
-/// The operations that are taken back in each file, and whether their lines are.
-pub type Targets = BTreeMap<FileId, (BTreeSet<OpId>, bool)>;
-
-/// The value of that label on each of some operations.
-pub type Replaces = BTreeMap<OpId, String>;

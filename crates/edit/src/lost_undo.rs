@@ -56,13 +56,13 @@ impl Draft {
     /// Notes what is still held again in a file. The view must have all of the file's held edits that copy lines.
     pub fn note_waiting(&mut self, view: &FileView) {
         let held = contenders(view).filter(|each| !each.in_tree);
-        self.waiting.extend(held.flat_map(|each| copied_lines(view, each)));
+        self.findings.waiting.extend(held.flat_map(|each| copied_lines(view, each)));
     }
 
     /// Whether a merge of a held change leaves the lines that were kept meanwhile. That goes for all of its files,
     /// contested or not, since those lines are one change too.
     pub(crate) fn spares_what_was_kept(&self, case: &Case, decision: &Decision) -> Result<bool> {
-        if self.undos.is_empty() || matches!(decision, Decision::Keep(_) | Decision::Drop) {
+        if self.findings.undos.is_empty() || matches!(decision, Decision::Keep(_) | Decision::Drop) {
             return Ok(false);
         }
         let mut is_given = false;
@@ -100,8 +100,9 @@ impl Draft {
     ) -> FxHashSet<LineId> {
         let op = |edit: &Contender| view.source(edit.source).edit.op;
         let (mut kept, mut undos) = (FxHashSet::default(), BTreeSet::new());
-        let find =
-            |id: EditId| self.undos.get(&id.op).map(|undo| (undo, undo.op.edits().get(id.index as usize)));
+        let find = |id: EditId| {
+            self.findings.undos.get(&id.op).map(|undo| (undo, undo.op.edits().get(id.index as usize)))
+        };
         for edit in edits {
             let copies =
                 successors(find(view.source(edit.source).edit), |(_, own)| find(held_again((*own)?)?));
@@ -109,10 +110,13 @@ impl Draft {
             let mut again = copied(undo.op.edits().iter().filter(|it| waits(it)));
             if own.is_some_and(|own| !holds_again(own)) {
                 let mark = undo.op.labels.get(UNDO_LABEL);
-                let apart =
-                    self.undos.values().filter(|it| mark.is_some() && it.op.labels.get(UNDO_LABEL) == mark);
+                let apart = self
+                    .findings
+                    .undos
+                    .values()
+                    .filter(|it| mark.is_some() && it.op.labels.get(UNDO_LABEL) == mark);
                 again.extend(copied(apart.flat_map(|it| it.op.edits()).filter(|it| holds_again(it))));
-                kept.extend(again.difference(&self.waiting));
+                kept.extend(again.difference(&self.findings.waiting));
             }
             let unseen =
                 rivals.iter().filter(|it| !it.settles.is_empty() && !undo.op.parents.contains(&op(it)));

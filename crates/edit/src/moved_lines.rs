@@ -188,12 +188,12 @@ impl Draft {
         let was_elsewhere =
             |line: &Line| their_base.like(line).any(|old| old.id() != line.id() && !is_rivals(old));
         let signs = LazyCell::new(|| signs_of(rewrite, rivals));
-        let by_its_writer = |line: &Line| self.moves.brought_by(line.id()?.0, text(line));
+        let by_its_writer = |line: &Line| self.findings.moves.brought_by(line.id()?.0, text(line));
         let sign = |line: &Line| {
             let within = was_elsewhere(line).then(|| signs.get(text(line)).unwrap_or(&Sign::Replaced));
             let arrived = rivals
                 .iter()
-                .filter_map(|it| self.moves.brought_by(view.source(it.source).edit, text(line)))
+                .filter_map(|it| self.findings.moves.brought_by(view.source(it.source).edit, text(line)))
                 .max();
             within
                 .max(arrived.filter(|_| their_side.has_this(line) && !their_base.has_this(line)))
@@ -251,7 +251,7 @@ impl Draft {
                     |it: &Move| it.arrived.iter().any(|end| line.id().is_some_and(|id| id.0 == end.0));
                 let is_struck =
                     base.has(line) && !side.has(line) && line.id().is_some_and(|id| !gone.contains(&id));
-                is_struck && self.moves.of(text(line)).iter().any(is_its_move)
+                is_struck && self.findings.moves.of(text(line)).iter().any(is_its_move)
             };
             if let Some(line) = rewrite.standing.iter().find(outlives) {
                 fail!(

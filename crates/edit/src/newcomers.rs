@@ -99,7 +99,7 @@ impl Draft {
         [carried, rivals]: [&[&Contender]; 2],
     ) -> Result<()> {
         let restored = from_before(rewrite.view, carried, rivals);
-        if between.is_empty() && self.inserted.is_empty() && restored.is_empty() {
+        if between.is_empty() && self.findings.inserted.is_empty() && restored.is_empty() {
             return Ok(());
         }
         let (view, all) = (rewrite.view, carried.iter().chain(rivals).flat_map(|it| sides(it)));
@@ -111,7 +111,7 @@ impl Draft {
         let known = bases.flat_map(|it| split_lines(&it.base.text)).map(counted).filter(|it| is_worded(it));
         let known = FxHashSet::from_iter(known);
         let new_in = |run: &[Line]| {
-            let texts = run[0].id().and_then(|id| self.inserted.get(&id.0));
+            let texts = run[0].id().and_then(|id| self.findings.inserted.get(&id.0));
             let is_inserted = texts.is_some_and(|it| run.iter().all(|line| it.contains(&line.text[..])));
             let unknown = run.iter().filter(|line| !known.contains(counted(&line.text))).filter_map(Line::id);
             let is_new = |id: &LineId| !shown.contains(id) && (is_inserted || between.contains(id));

@@ -139,7 +139,7 @@ impl Draft {
         }
         let (is_claimed, allowance) = (self.is_claimed(about.level), self.allowance());
         let (mut about, mut stages) = (self.marked(about, is_claimed), Vec::new());
-        if !self.targets.is_empty() {
+        if !self.undoing.targets.is_empty() {
             stages.extend(self.list_targets(signer, about.to_mut())?);
         }
         let about = &*about;
@@ -254,11 +254,14 @@ impl Draft {
     /// A decision names the files that it ousts, and how it has treated others.
     pub(crate) fn naming_ousted<'a>(&self, mut about: Cow<'a, About>) -> Cow<'a, About> {
         // The nonce needs the last place.
-        if !self.ousted.is_empty() && about.labels.len() + 1 < ogv_core::limits::LABELS {
-            about.to_mut().labels.insert(ogv_core::OUSTS_LABEL.into(), ogv_core::list_ousted(&self.ousted));
+        if !self.deciding.ousted.is_empty() && about.labels.len() + 1 < ogv_core::limits::LABELS {
+            about
+                .to_mut()
+                .labels
+                .insert(ogv_core::OUSTS_LABEL.into(), ogv_core::list_ousted(&self.deciding.ousted));
         }
-        if !self.treated.is_empty() && about.labels.len() + 1 < ogv_core::limits::LABELS {
-            about.to_mut().labels.insert(TREATS_LABEL.into(), list_treated(&self.treated));
+        if !self.deciding.treated.is_empty() && about.labels.len() + 1 < ogv_core::limits::LABELS {
+            about.to_mut().labels.insert(TREATS_LABEL.into(), list_treated(&self.deciding.treated));
         }
         about
     }

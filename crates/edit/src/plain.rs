@@ -21,7 +21,7 @@ impl Draft {
             && self.receipts.is_empty()
             && self.claiming.listed.is_empty()
             && file.ending.is_none();
-        let has_no_label = self.targets.is_empty() && self.ousted.is_empty() && self.treated.is_empty();
+        let has_no_label = self.undoing.is_absent() && self.deciding.is_absent();
         // From this level on, an edit that is too large for one operation is claimed.
         let is_plain = level >= Level::CLAIMS
             && matches!(file.edits[..], [Edit::Content { .. }])

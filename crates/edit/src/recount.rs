@@ -64,11 +64,12 @@ impl Draft {
     /// Refuses a `rewrite` that loses or doubles a line. Where the view cannot tell, it adds a [`Recount`].
     pub(crate) fn count_lines<'a>(&mut self, rewrite: &Rewrite<'a>, parties: &Parties<'_, 'a>) -> Result<()> {
         let view = rewrite.view;
-        if !self.moves.is_empty() {
+        if !self.findings.moves.is_empty() {
             let versions = versions_of(view, parties.taken, |_| true)?;
             let copies = FxHashSet::from_iter(parties.taken.iter().flat_map(|it| copied_lines(view, it)));
             let wanted = versions.iter().flat_map(|it| balance(&it.base, &it.lines));
-            self.tally
+            self.deciding
+                .tally
                 .add(view, wanted, rewrite.balance(), |it| it.id().is_some_and(|id| copies.contains(&id)));
         }
         let mut counts = self.in_doubt(rewrite, parties)?;
@@ -122,25 +123,32 @@ impl Draft {
         if !counts.is_empty() {
             let blocks = blocks_of(rewrite, parties)?;
             for (text, count) in &mut counts {
-                let mut signs = self.moves.brought().filter(|it| it.0 == text);
+                let mut signs = self.findings.moves.brought().filter(|it| it.0 == text);
                 count.is_in_blocks = blocks.have(text) && signs.all(|it| it.1 == Sign::Mixed);
             }
             counts.retain(|(_, count)| !count.is_common());
         }
         let fault = |(text, count): &(Vec<u8>, Count)| {
-            count.fault(text).filter(|it| self.is_routine || it.is_lost && !count.is_in_blocks)
+            count.fault(text).filter(|it| self.deciding.is_routine || it.is_lost && !count.is_in_blocks)
         };
         let path = view.last_entry.path.clone();
         if let Some(fault) = counts.iter().find_map(fault) {
             return Err(fault.refusal(&path));
         }
-        if !counts.is_empty() && !self.is_routine {
+        if !counts.is_empty() && !self.deciding.is_routine {
             let edits = parties.first.iter().map(|it| view.source(it.source).edit).collect();
             let places = parties.rivals.iter().map(|it| view.source(it.source).receipt.position);
             let cuts =
                 places.map(|at| Cut::from_iter([Position { number: at.number.saturating_sub(1), ..at }]));
             let before_rivals = cuts.reduce(|all, next| all.meet(&next)).unwrap_or_default();
-            self.recounts.push(Recount { file: view.file, edits, before_rivals, path, unseen, counts });
+            self.deciding.recounts.push(Recount {
+                file: view.file,
+                edits,
+                before_rivals,
+                path,
+                unseen,
+                counts,
+            });
         }
         Ok(())
     }
@@ -189,7 +197,7 @@ impl Draft {
             }
         }
         let all = parties.taken.iter().chain(parties.rivals).flat_map(|it| sides(it));
-        let moved = self.moves.brought().map(|(text, _)| counted(text));
+        let moved = self.findings.moves.brought().map(|(text, _)| counted(text));
         let old =
             FxHashSet::from_iter(all.flat_map(|it| split_lines(&it.base.text)).map(counted).chain(moved));
         counts.retain(|text, (count, more)| match usize::try_from(*more) {

@@ -69,7 +69,9 @@ impl Draft {
                 .filter(|_| !follows || found.contains_key(&view.file.0))
             {
                 let is_settled = |maker: &EditId| found.contains_key(maker);
-                self.reopens.extend(conflict_of(view, dropped, signed, &edit, operations, is_settled));
+                self.undoing
+                    .reopens
+                    .extend(conflict_of(view, dropped, signed, &edit, operations, is_settled));
                 self.reopened.entry(change.filter(|_| !follows)).or_default().push(edit);
             }
         }

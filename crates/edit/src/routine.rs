@@ -48,7 +48,7 @@ impl Draft {
         if !is_over_lines(conflict) || view.entry.is_none() {
             return Ok(());
         }
-        self.is_routine = true;
+        self.deciding.is_routine = true;
         let contest = Contest::new(view, self.file(view));
         let held =
             Vec::from_iter(conflict.contenders.iter().filter(|each| !each.in_tree && contest.is_open(each)));

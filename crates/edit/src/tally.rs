@@ -176,7 +176,7 @@ fn half_of(found: &Move, shares: &BTreeMap<FileId, Share>) -> Option<(FileId, bo
 impl Draft {
     /// Ends a decision, once [`Draft::moves`] has those of its rivals. Fails if it would lose or double a moved line.
     pub fn check_tally(&mut self) -> Result<()> {
-        let remarks = std::mem::take(&mut self.tally).check(&self.moves)?;
+        let remarks = std::mem::take(&mut self.deciding.tally).check(&self.findings.moves)?;
         self.account.left.extend(remarks.into_iter().map(|it| (it, None)));
         Ok(())
     }

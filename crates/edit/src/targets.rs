@@ -52,9 +52,9 @@ impl TargetPage {
 impl Draft {
     /// Signs the list of its targets, if it has any, and has `about` name that. Gives the stages to save first.
     pub(crate) fn list_targets(&self, signer: &Signer, about: &mut About) -> Result<Vec<Vec<Outgoing>>> {
-        let rows = self.targets.iter().flat_map(|(&file, &(ref ops, took_lines))| {
+        let rows = self.undoing.targets.iter().flat_map(|(&file, &(ref ops, took_lines))| {
             let is_edited = self.changed.get(&file).is_some_and(|it| !it.edits.is_empty());
-            let others = self.finished.get(&file).into_iter().flatten().map(|op| (op, false));
+            let others = self.undoing.finished.get(&file).into_iter().flatten().map(|op| (op, false));
             let all = ops.iter().map(move |op| (op, took_lines)).chain(others);
             all.map(move |(&op, took_lines)| Target { file, op, is_edited, took_lines })
         });

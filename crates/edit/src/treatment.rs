@@ -54,7 +54,7 @@ pub(crate) fn list_treated(treated: &BTreeMap<EditId, Treatment>) -> String {
 impl Draft {
     /// Has it say so, once it is sealed.
     pub fn note_treatment(&mut self, id: EditId, how: Treatment) {
-        self.treated.insert(id, how);
+        self.deciding.treated.insert(id, how);
     }
 
     /// Notes those of the `taken` edits that only remove lines, or that a merge has made again with none of theirs `placed`.

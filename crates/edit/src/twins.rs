@@ -74,7 +74,8 @@ pub fn may_have_twins<'a>(views: &[&'a FileView]) -> Vec<(&'a Source, bool)> {
 
 impl Draft {
     fn is_one_land(&self, a: EditId, b: EditId) -> bool {
-        let replaces = |new: EditId, old| self.replaces.get(&new.op).is_some_and(|it| is_listed(old, it));
+        let replaces =
+            |new: EditId, old| self.findings.replaces.get(&new.op).is_some_and(|it| is_listed(old, it));
         replaces(a, b) || replaces(b, a)
     }
 
@@ -85,7 +86,7 @@ impl Draft {
         standing: &Standing<'a>,
         will_be_placed: impl Fn(LineId) -> bool,
     ) {
-        if self.replaces.is_empty() {
+        if self.findings.replaces.is_empty() {
             return;
         }
         let old = FxHashSet::from_iter(ids(standing).chain(versions.iter().flat_map(|it| ids(&it.base))));

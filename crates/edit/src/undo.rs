@@ -201,7 +201,7 @@ impl Draft {
             adopter(view).filter(|op| chosen.contains_key(op) && !chosen.contains_key(&view.file.0.op));
         if let Some(adopter) = adopter {
             undone.to_mut().insert(view.file.0.op, chosen[&adopter]);
-            self.targets.entry(view.file).and_modify(|(ops, _)| _ = ops.insert(view.file.0.op));
+            self.undoing.targets.entry(view.file).and_modify(|(ops, _)| _ = ops.insert(view.file.0.op));
         }
         // The ledger counts an undo that stands again, but names go only by the targets.
         let mut anew = undone_anew(view, earlier, chosen);
@@ -307,7 +307,8 @@ impl Draft {
         let copies = contest.all().map(|(each, _)| each).filter(|each| {
             !each.claimed && (undo.is_held_again(each.source) || is_whole && is_redone(each.source))
         });
-        let held = held.into_iter().filter(|each| !self.spared.contains(&view.source(each.source).edit));
+        let held =
+            held.into_iter().filter(|each| !self.undoing.spared.contains(&view.source(each.source).edit));
         let held = Vec::from_iter(held.chain(copies));
         // It may have been in the tree when the file was deleted, and then the deleter never saw the lines it removed.
         let stays_deleted = view.entry.is_none() && !view.gaps.is_empty() && !undo.is_undone(view.named_by);
@@ -327,8 +328,8 @@ impl Draft {
 
     /// Adds to an undo's account what does not add up in its files. Until then, that lists only what it has left.
     pub fn name_lookalikes(&mut self, operations: &BTreeMap<OpId, Signed>) {
-        let mut found = std::mem::take(&mut self.lookalikes);
-        found.retain(|file, _| self.targets.contains_key(file));
+        let mut found = std::mem::take(&mut self.undoing.lookalikes);
+        found.retain(|file, _| self.undoing.targets.contains_key(file));
         self.account
             .left
             .extend(crate::lookalikes::across(&found, operations).into_iter().map(|it| (it, None)));
@@ -336,7 +337,7 @@ impl Draft {
 
     /// The operations that [`Draft::name_lookalikes`] needs.
     pub fn to_count(&self) -> BTreeSet<OpId> {
-        crate::lookalikes::needed(&self.lookalikes)
+        crate::lookalikes::needed(&self.undoing.lookalikes)
     }
 
     /// The files in which an undo would only mark its place.
@@ -420,7 +421,9 @@ impl Draft {
         let has_lines = trace.edits.iter().any(|it| !it.hunks.is_empty() && undo.is_undone(it.source));
         let found_them_taken =
             view.entry.is_none() && has_lines && !goes && rewrite.is_empty() && left.is_empty();
-        self.outdone.extend(((is_rewritten || is_moved_again) && entry.is_some()).then_some(view.file));
+        self.undoing
+            .outdone
+            .extend(((is_rewritten || is_moved_again) && entry.is_some()).then_some(view.file));
         match entry {
             Some(mut entry) => {
                 let removed = Vec::from_iter(rewrite.removed()?.into_iter().cloned());
@@ -460,7 +463,7 @@ impl Draft {
                         took_lines = false;
                     }
                 }
-                self.lookalikes.extend(took_lines.then_some((view.file, lookalikes)));
+                self.undoing.lookalikes.extend(took_lines.then_some((view.file, lookalikes)));
                 let undone = undo.void_names();
                 self.name_as_before(view, entry, |named| undone.contains(&named.source))?;
             }
@@ -481,7 +484,7 @@ impl Draft {
                 // Whoever restores the file would otherwise restore what is undone, too.
                 let changes_lines = !rewrite.is_empty() && !goes;
                 let replacements = (changes_lines
-                    && (view.entry.is_some() || self.edits_deleted && exposed.is_empty()))
+                    && (view.entry.is_some() || self.undoing.edits_deleted && exposed.is_empty()))
                 .then(|| rewrite.replacements(self.file(view)).ok())
                 .flatten();
                 if view.entry.is_some()
@@ -496,7 +499,8 @@ impl Draft {
                     self.file(view).unsee(view, &unseen);
                     self.file(view).reopens_delete = view.entry.is_none() && unseen.len() > others.len();
                     let closed = delete.filter(|_| !unseen.is_empty()).map(|it| view.source(it.source).edit);
-                    self.reopens
+                    self.undoing
+                        .reopens
                         .extend(closed.map(|it| conflict_id(view.file, Tag::DeletedAndEdited, it, 0)));
                     self.account.remove(view, if view.entry.is_some() { &standing } else { &[] });
                 }
@@ -533,14 +537,16 @@ impl Draft {
             let least = if returns { &mut self.after_deletes } else { &mut self.not_before };
             *least = view.source(view.named_by).stamp.saturating_add(1).max(*least);
         }
-        if let Some(listed) = self.targets.get_mut(&view.file).filter(|_| took_lines || found_them_taken) {
+        if let Some(listed) =
+            self.undoing.targets.get_mut(&view.file).filter(|_| took_lines || found_them_taken)
+        {
             listed.1 = true;
             let is_listed = !listed.0.is_empty() || !postponed.is_empty();
             // Only beside targets of its own can the list show which are another's.
             if listed.0.is_empty() {
                 listed.0 = postponed;
             } else {
-                self.finished.insert(view.file, postponed);
+                self.undoing.finished.insert(view.file, postponed);
             }
             if view.in_tree && !view.last_entry.is_note() && is_listed && self.file(view).edits.is_empty() {
                 self.file(view).place = Some(self.file(view).mark(view));

@@ -136,7 +136,7 @@ impl Draft {
         }
         self.reopened.retain(|_, copies| !copies.is_empty());
         if self.reopened.is_empty() && !files.is_empty() {
-            self.reopens.clear();
+            self.undoing.reopens.clear();
         }
     }
 

@@ -35,7 +35,7 @@ impl Draft {
         terms.manner = Manner::Defers;
         terms.after.push(original);
         self.tolerant.insert(view.file);
-        self.reopens.insert(conflict_id(view.file, Tag::PathTaken, original, 0));
+        self.undoing.reopens.insert(conflict_id(view.file, Tag::PathTaken, original, 0));
         Ok(())
     }
 }

@@ -78,15 +78,20 @@ impl Snapshot {
             let is_rivals = named.contains(&operations[&writer.op].op.author);
             let is_new = |text: &&Bytes| !(is_rivals && met.contains(text));
             for [_, added] in steps[writer].hunks.iter().filter(|[removed, _]| removed.is_empty()) {
-                draft.inserted.entry(*writer).or_default().extend(added.iter().filter(is_new).cloned());
+                draft
+                    .findings
+                    .inserted
+                    .entry(*writer)
+                    .or_default()
+                    .extend(added.iter().filter(is_new).cloned());
             }
         }
         let steps_of = |work: &Work| Vec::from_iter(work.keys().map(|id| &steps[id]));
-        changes.values().chain(&series).for_each(|work| draft.moves.add(&steps_of(work)));
+        changes.values().chain(&series).for_each(|work| draft.findings.moves.add(&steps_of(work)));
         let rivals = contenders(reading).filter(|(_, it)| keeps && it.in_tree && it.claimed);
         for writer in &later | &rivals.map(|(source, _)| source.edit).collect() {
             if let Some((own, change)) = steps.get(&writer).zip(changes.get(&writer.op)) {
-                draft.moves.add_brought(&case, (own, later.contains(&writer)), &steps_of(change));
+                draft.findings.moves.add_brought(&case, (own, later.contains(&writer)), &steps_of(change));
             }
         }
         Ok(())

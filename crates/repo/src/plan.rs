@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use ogv_core::api::Submission;
 use ogv_core::{Cut, Edit, EditId, FileId, FileView, OpId, Result, Token, codec, fail};
-use ogv_edit::{Account, Decision, Draft, Sealed};
+use ogv_edit::{Account, Decision, Draft, Sealed, Sparse};
 use serde::{Deserialize, Serialize};
 
 use crate::Wish;
@@ -34,23 +34,13 @@ pub struct Plan {
     pub reads_lines: bool,
     /// Parts of the same change that are saved already.
     pub staged: Vec<Staged>,
-    /// On a branch: the whole of each file as it was drafted on, and the cut of that. Landing finds any that is missing.
     #[doc(hidden)]
-    pub bases: BTreeMap<FileId, (Arc<FileView>, Cut)>,
-    /// On a branch: the cut at which each file was read, which only this tells if another client has read it.
-    #[doc(hidden)]
-    pub read_at: BTreeMap<FileId, Token>,
+    pub on_branch: Sparse<OnBranch>,
     /// The views that its insertions came with. On a branch, those of all its changes.
     pub(crate) views: BTreeMap<FileId, Arc<FileView>>,
-    /// On a branch: where it goes.
-    pub(crate) onto: Option<Box<ogv_edit::branch::Onto>>,
     /// Its edits pass all the notes that they are to.
     pub(crate) knows_notes: bool,
     pub(crate) decides: Vec<Deciding>,
-    /// On a branch: what its decisions close.
-    pub(crate) covers: Vec<crate::branch::Covered>,
-    /// On a branch: its result, if one of its decisions has come too late. None of it is saved then.
-    pub(crate) too_late: Option<Box<crate::Landed>>,
     /// It has something besides one decision, and so cannot be made again.
     pub(crate) is_mixed: bool,
     pub(crate) intent: Intent,
@@ -59,6 +49,23 @@ pub struct Plan {
     /// The lines that were read of each file that was not read whole.
     pub(crate) windows: BTreeMap<FileId, Range<u32>>,
 }
+
+/// What only a plan for a branch has.
+#[derive(Clone, Default)]
+pub struct OnBranch {
+    /// The whole of each file as it was drafted on, and the cut of that. Landing finds any that is missing.
+    pub bases: BTreeMap<FileId, (Arc<FileView>, Cut)>,
+    /// The cut at which each file was read, which only this tells if another client has read it.
+    pub read_at: BTreeMap<FileId, Token>,
+    /// Where it goes.
+    pub(crate) onto: Option<Box<ogv_edit::branch::Onto>>,
+    /// What its decisions close.
+    pub(crate) covers: Vec<crate::branch::Covered>,
+    /// Its result, if one of its decisions has come too late. None of it is saved then.
+    pub(crate) too_late: Option<Box<crate::Landed>>,
+}
+
+ogv_edit::blank!(OnBranch);
 
 /// What a plan is for. Any of these may have decisions too.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -113,7 +120,7 @@ impl Plan {
 
     /// Whether landing it would change nothing, and has no result to give.
     pub fn is_empty(&self) -> bool {
-        self.draft.is_empty() && self.staged.is_empty() && self.too_late.is_none()
+        self.draft.is_empty() && self.staged.is_empty() && self.on_branch.too_late.is_none()
     }
 
     /// A change to one file goes alone in any case. So it has no need to give up its claim, which keeps its name and

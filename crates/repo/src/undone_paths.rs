@@ -55,7 +55,7 @@ impl Snapshot {
                 if self.rank(*named, lost).await? < kept_rank {
                     draft.wait_again(kept, before)?;
                 } else {
-                    draft.reopens.insert(conflict_id(*file, Tag::PathTaken, *named, 0));
+                    draft.undoing.reopens.insert(conflict_id(*file, Tag::PathTaken, *named, 0));
                 }
             }
         }

@@ -426,7 +426,7 @@ impl Draft {
             }
             if let Some(view) = all[2] {
                 let [read, wanted, now] = all.map(lines);
-                self.tally.add(view, balance(&read, &wanted), balance(&now, &merged), |_| false);
+                self.deciding.tally.add(view, balance(&read, &wanted), balance(&now, &merged), |_| false);
             }
         }
         let is_path = matches!(&merged[..], [only] if only.is_unfinished() && only.blob.is_none());
@@ -490,7 +490,7 @@ impl Draft {
     /// Deletes a file whose path the `spared` ones are to have, and names its lines.
     pub fn evict(&mut self, view: &FileView, spared: &[FileView]) -> Result<()> {
         self.account_for(view, None, &[]);
-        self.ousted.insert(view.file);
+        self.deciding.ousted.insert(view.file);
         self.delete(view)?;
         for edit in &mut self.file(view).edits {
             edit.terms_mut().after.extend(spared.iter().map(|it| it.file.0));

@@ -36,7 +36,7 @@ impl Client {
         for (file, (view, wishes)) in files {
             apply_wishes(&mut plan.draft, &view, &wishes, self.own_key())?;
             plan.views.insert(file, view.clone());
-            plan.bases.insert(file, (view, base.token().packs));
+            plan.on_branch.bases.insert(file, (view, base.token().packs));
         }
         if plan.is_empty() {
             return Ok(None);
@@ -50,7 +50,8 @@ impl Client {
         };
         // One number is left for a start, or for the close of what this replaces.
         let number = at.facts().next_number + 1;
-        plan.onto = Some(Box::new(Onto { name: at.name().into(), number, first_unseen: number, tag }));
+        plan.on_branch.onto =
+            Some(Box::new(Onto { name: at.name().into(), number, first_unseen: number, tag }));
         at.require_one_base()?;
         on.renew_moved_in(&mut plan).await?;
         futures::try_join!(on.refuse_the_forbidden(&plan), on.know_fresh_rules(&plan))?;

@@ -29,7 +29,7 @@ impl Snapshot {
     ) -> Result<()> {
         let bases =
             views.into_iter().map(|view| (view.file, (Arc::new(view.clone()), at.token().packs.clone())));
-        plan.bases.extend(bases);
+        plan.on_branch.bases.extend(bases);
         if draft.paths().next().is_some() {
             let mut notes = at.base.notes_over(draft.paths()).await?;
             notes.extend(at.names().await?.notes.iter().cloned());
@@ -48,7 +48,7 @@ impl Client {
         let now = latest.file(contest.id).await?;
         let covered = Covered::from(&contest);
         if !covered.waits_in(&now) {
-            plan.too_late = Some(Box::pin(self.undecided(&latest, &covered)).await?.into());
+            plan.on_branch.too_late = Some(Box::pin(self.undecided(&latest, &covered)).await?.into());
             return Ok(());
         }
         let kept = match &choice {
@@ -61,10 +61,10 @@ impl Client {
         }
         let choice = if keeps_the_tree { Choice::Drop } else { choice };
         if !matches!(choice, Choice::Drop) && !contest.looks_alike_in(&now.view) {
-            plan.too_late = Some(Box::pin(self.undecided(&latest, &covered)).await?.into());
+            plan.on_branch.too_late = Some(Box::pin(self.undecided(&latest, &covered)).await?.into());
             return Ok(());
         }
-        plan.covers.push(covered);
+        plan.on_branch.covers.push(covered);
         // An earlier decision of the plan has dropped the same change, in all of its files.
         let settled = BTreeSet::from_iter(plan.draft.edits().flat_map(Edit::settles));
         let is_settled =

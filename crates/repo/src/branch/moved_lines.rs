@@ -22,15 +22,18 @@ impl Snapshot {
         let held = BTreeMap::from_iter(held.flat_map(|it| branch.change_of(it.work)).map(|it| (it.id, it)));
         let rest = held.into_values().filter(|it| is_elsewhere(it) && writes_a_gain(it.edit, draft));
         let rest = self.steps_of_work(branch, rest.collect()).await?;
-        let writers = BTreeSet::from_iter(draft.tally.writers().into_iter().map(|it| it.op));
-        let mut rivals =
-            if draft.tally.has_gains() { &writers | &contest.last_changers() } else { writers.clone() };
+        let writers = BTreeSet::from_iter(draft.deciding.tally.writers().into_iter().map(|it| it.op));
+        let mut rivals = if draft.deciding.tally.has_gains() {
+            &writers | &contest.last_changers()
+        } else {
+            writers.clone()
+        };
         for work in branch.works().iter().filter(|it| rivals.remove(&it.id)) {
             let edits = Vec::from_iter(branch.change_of(work));
             if (!rest.is_empty() || edits.iter().any(is_elsewhere))
                 && (writers.contains(&work.id) || edits.iter().any(|it| writes_a_gain(it.edit, draft)))
             {
-                draft.moves.add(&Vec::from_iter(&self.steps_of_work(branch, edits).await?));
+                draft.findings.moves.add(&Vec::from_iter(&self.steps_of_work(branch, edits).await?));
             }
         }
         for (op, signed) in main.by_id(rivals).await? {
@@ -41,10 +44,10 @@ impl Snapshot {
             };
             let edits = work_of(&change);
             if writers.contains(&op) || edits.values().any(|it| writes_a_gain(it, draft)) {
-                draft.moves.add(&Vec::from_iter(main.steps_of(edits).await?.values()));
+                draft.findings.moves.add(&Vec::from_iter(main.steps_of(edits).await?.values()));
             }
         }
-        rest.iter().for_each(|step| draft.tally.add_applied(step));
+        rest.iter().for_each(|step| draft.deciding.tally.add_applied(step));
         draft.check_tally()
     }
 
@@ -60,8 +63,9 @@ impl Snapshot {
 
 /// Whether an edit writes a text of which the decision leaves more than it was asked to.
 fn writes_a_gain(edit: &Edit, draft: &Draft) -> bool {
-    edit.pieces()
-        .any(|it| matches!(it, Piece::Text(text) if split_lines(text).any(|it| draft.tally.gains(it))))
+    edit.pieces().any(
+        |it| matches!(it, Piece::Text(text) if split_lines(text).any(|it| draft.deciding.tally.gains(it))),
+    )
 }
 
 impl Contest {

@@ -217,7 +217,7 @@ impl Client {
             *draft = Draft::new();
             draft.account.dropped = dropped;
         }
-        plan.bases.append(&mut undo.bases);
+        plan.on_branch.bases.append(&mut undo.on_branch.bases);
         draft.join(undo.draft)
     }
 }

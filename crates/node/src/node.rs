@@ -76,7 +76,7 @@ impl Node {
 
         tokio::spawn(membership.clone().keep_levelling());
         tokio::spawn(peers.clone().keep_measuring());
-        let pace = Pace::start(peers.clone());
+        let pace = Pace::start(peers.clone(), vitals.clone());
         let (feeds, handed) = Feeds::start(
             membership.clone(),
             views.clone(),

@@ -55,7 +55,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 pub use apply::Help;
-pub use auth::{Catalog, Guard};
+pub use auth::{Catalog, Guard, Tenure};
 pub use check::{Checked, Checking};
 pub use conflicts::{From, Heard, Listing, Making, Sought};
 pub use content::Effort;

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ogv_core::{Body, Code, OpId, Operation, PublicKey, Result, Signed, fail};
-use ogv_view::Catalog;
+use ogv_core::{Body, Code, Limits, OpId, Operation, PublicKey, Result, Signed, fail};
+use ogv_view::{Catalog, Tenure};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
@@ -32,7 +32,8 @@ impl Keys {
     pub async fn authenticate(&self, live: &LiveView, key: PublicKey) -> Result<OpId> {
         let caller = || {
             live.ask_catalog(|catalog| {
-                catalog.caller(key).and_then(|grant| self.check_in_force(catalog, grant).map(|()| grant))
+                let tenure = catalog.tenure_of_caller(key)?;
+                self.check_tenure(catalog, tenure).map(|()| tenure.grant)
             })
         };
         match caller() {
@@ -53,9 +54,15 @@ impl Keys {
     /// What the catalog alone cannot tell: the time, and which cluster this is. A grant that has ended passes if its key
     /// is renewed: admission says which of its operations are still taken.
     pub fn check_in_force(&self, catalog: &Catalog, grant: OpId) -> Result<()> {
-        let [earliest, latest] = self.clock.bounds();
-        let has_ended = |now| catalog.limits(grant).has_expired(now) && !catalog.is_renewed(grant, now);
-        if has_ended(latest) {
+        self.check_tenure(catalog, catalog.tenure(grant))
+    }
+
+    fn check_tenure(&self, catalog: &Catalog, Tenure { grant, expires, is_of_nodes }: Tenure) -> Result<()> {
+        let limits = Limits { expires, ..Limits::default() };
+        let has_ended = |now| limits.has_expired(now) && !catalog.is_renewed(grant, now);
+        if let Some([earliest, latest]) = expires.map(|_| self.clock.bounds())
+            && has_ended(latest)
+        {
             let name = catalog.name(grant).unwrap_or_default();
             if !has_ended(earliest) {
                 fail!(
@@ -64,7 +71,7 @@ impl Keys {
                 );
             }
             fail!(Forbidden, "the key of {name:?} has expired"; "ask for it to be renewed")
-        } else if catalog.node_key(grant).is_some_and(|key| !self.own.has(key, catalog)) {
+        } else if is_of_nodes && catalog.node_key(grant).is_some_and(|key| !self.own.has(key, catalog)) {
             fail!(RevokedKey, "the key is that of another cluster's nodes")
         }
         Ok(())

@@ -80,22 +80,24 @@ fn hashed(name: &str) -> [u8; 16] {
     Hash::of(name.as_bytes()).0.as_chunks().0[0]
 }
 
-type Recent<K, V> = Cache<K, Arc<V>, quick_cache::UnitWeighter, FxBuildHasher>;
+/// Something of each grant or key that is in use.
+pub type Recent<K, V> = Cache<K, V, quick_cache::UnitWeighter, FxBuildHasher>;
+
+pub fn recent<K: Eq + std::hash::Hash, V: Clone>() -> Recent<K, V> {
+    Cache::with(CACHED / 32, CACHED as u64, Default::default(), FxBuildHasher, Default::default())
+}
 
 /// A look-up that cannot read the table finds nothing, and [`Grants::check`] fails from then on.
 pub struct Grants {
     rows: Rows,
-    grants: Recent<OpId, Granted>,
-    holders: Recent<PublicKey, Holder>,
+    grants: Recent<OpId, Arc<Granted>>,
+    holders: Recent<PublicKey, Arc<Holder>>,
     has_revoked: bool,
     failure: OnceLock<Error>,
 }
 
 impl Grants {
     pub fn load(rows: Rows) -> Result<Self> {
-        fn recent<K: Eq + std::hash::Hash, V>() -> Recent<K, V> {
-            Cache::with(CACHED / 32, CACHED as u64, Default::default(), FxBuildHasher, Default::default())
-        }
         let has_revoked = rows.get::<()>(Key::Revocations)?.is_some();
         Ok(Self { rows, grants: recent(), holders: recent(), has_revoked, failure: OnceLock::new() })
     }

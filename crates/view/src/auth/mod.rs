@@ -16,7 +16,7 @@ use ogv_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use self::grants::{Granted, Grants};
+use self::grants::{Granted, Grants, Recent, recent};
 use self::renewal::{covers, has_leads};
 pub use self::rules::Guard;
 use self::rules::Rules;
@@ -60,8 +60,21 @@ impl Event {
     }
 }
 
+/// What a grant's being in force depends on, besides revocations.
+#[derive(Clone, Copy)]
+pub struct Tenure {
+    pub grant: OpId,
+    pub expires: Option<u64>,
+    /// It is of some cluster's nodes.
+    pub is_of_nodes: bool,
+}
+
 pub struct Catalog {
     grants: Grants,
+    /// What [`Catalog::tenure_of_caller`] has found, with the `generation` that it holds for. Every call asks for that.
+    callers: Recent<PublicKey, (Tenure, u64)>,
+    /// Grows with each event.
+    generation: u64,
     features: Features,
     /// The operations that have changed those.
     raises: BTreeSet<OpId>,
@@ -78,6 +91,8 @@ impl Catalog {
             (Grants::load(rows.clone())?, Features::of(genesis), Default::default());
         let mut catalog = Catalog {
             grants,
+            callers: recent(),
+            generation: 0,
             features,
             raises: BTreeSet::new(),
             tags,
@@ -107,6 +122,7 @@ impl Catalog {
     }
 
     fn add(&mut self, Event { op, author, stamp, position, has_leads, change }: Event) {
+        self.generation += 1;
         match change {
             Change::Grant(grant, limits) => {
                 self.grants.add(op, Granted { grant, limits, by: author, stamp, position, has_leads })
@@ -222,6 +238,23 @@ impl Catalog {
 
     pub fn name(&self, id: OpId) -> Option<String> {
         self.grants.get(id).map(|granted| granted.grant.name.clone())
+    }
+
+    pub fn tenure(&self, grant: OpId) -> Tenure {
+        let granted = self.grants.get(grant);
+        let expires = granted.as_ref().and_then(|it| it.limits.expires);
+        Tenure { grant, expires, is_of_nodes: granted.is_some_and(|it| it.grant.kind == Kind::Node) }
+    }
+
+    /// That of the [grant](Catalog::caller) that `key` acts under.
+    pub fn tenure_of_caller(&self, key: PublicKey) -> Result<Tenure> {
+        if let Some((tenure, _)) = self.callers.get(&key).filter(|it| it.1 == self.generation) {
+            return self.check().map(|()| tenure);
+        }
+        let tenure = self.tenure(self.caller(key)?);
+        self.check()?;
+        self.callers.insert(key, (tenure, self.generation));
+        Ok(tenure)
     }
 
     /// The grant that `key` acts under: of those not revoked, one that lasts longest, then has most rights, then is oldest.

@@ -35,7 +35,7 @@ use crate::ingest::tuning::DECODED_RATIO;
 use crate::query::Query;
 use crate::scheduler::Scheduler;
 use crate::views::LiveView;
-use crate::work::{INLINE_BYTES, sized};
+use crate::work::{INLINE_BYTES, boxed, sized};
 
 /// What a call writes. One that has several kinds is of the last, and each kind's module sees to the earlier ones too.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -130,7 +130,7 @@ impl Admission {
                 &lone
             }
             all => {
-                (several, _room) = Box::pin(self.decode_all(all, bytes)).await?;
+                (several, _room) = boxed(|| self.decode_all(all, bytes)).await?;
                 &several
             }
         };
@@ -138,7 +138,7 @@ impl Admission {
             (Write::Edits, [Ok(only)]) => {
                 self.save_lone(self.batch(live, caller, (saving, decoded), token), only).await
             }
-            (write, _) => Box::pin(self.save_as(write, live, caller, (saving, decoded), token)).await,
+            (write, _) => boxed(|| self.save_as(write, live, caller, (saving, decoded), token)).await,
         }
     }
 

@@ -23,7 +23,7 @@ use crate::ingest::holding::InHand;
 use crate::ingest::signatures::Signatures;
 use crate::ingest::throttle::Throttle;
 use crate::vitals::Vitals;
-use crate::work::INLINE_BYTES;
+use crate::work::{INLINE_BYTES, boxed};
 
 const QUEUE: usize = 16_384;
 const PACK_BYTES: usize = 1 << 20;
@@ -241,9 +241,12 @@ impl Packer {
         if bytes <= INLINE_BYTES {
             return None;
         }
-        let room = self.large.acquire_many(bytes.min(LARGE_BYTES) as u32).await.ok();
-        pause_until(self.throttle.book(bytes, is_text, self.farthest_seat())).await;
-        room
+        let wait = async || {
+            let room = self.large.acquire_many(bytes.min(LARGE_BYTES) as u32).await.ok();
+            pause_until(self.throttle.book(bytes, is_text, self.farthest_seat())).await;
+            room
+        };
+        boxed(wait).await
     }
 
     async fn enter_until(&self, until: Until, entrant: Entrant, checked: Instant) -> Result<Position> {

@@ -12,6 +12,7 @@ use crate::query::bounds::page;
 use crate::query::gather::Reach;
 use crate::scheduler::{Patience, Work};
 use crate::views::LiveView;
+use crate::work::boxed;
 
 /// New grants wait while a page of them is read.
 const KEYS_PER_PAGE: usize = 2000;
@@ -38,12 +39,12 @@ impl Query {
                 let (token, answers) = self.files(live, request, readings, *conflicts_at_one_cut).await?;
                 Ok(Response { token, reply: Reply::Answer(Answer::Files(answers)) })
             }
-            api::Query::Dossier(inquiry) => Box::pin(self.dossier(live, request, inquiry)).await,
+            api::Query::Dossier(inquiry) => boxed(|| self.dossier(live, request, inquiry)).await,
             api::Query::Notices(subscription) => {
                 drop(live);
-                Box::pin(self.notices(subscription)).await
+                boxed(|| self.notices(subscription)).await
             }
-            _ => Box::pin(self.answer_at_one_cut(live, request, query.clone())).await,
+            _ => boxed(|| self.answer_at_one_cut(live, request, query.clone())).await,
         }
     }
 

@@ -15,6 +15,7 @@ use crate::query::Query;
 use crate::query::bounds::{ANSWER_BYTES, in_order};
 use crate::scheduler::{Turn, Work};
 use crate::views::LiveView;
+use crate::work::boxed;
 
 const LOAD_WAIT: Duration = Duration::from_millis(25);
 const WARM_UP: Duration = Duration::from_secs(30);
@@ -91,9 +92,9 @@ impl Query {
                 )),
             },
             readings if conflicts_at_one_cut && !request.exact => {
-                Box::pin(self.contested_files(&any, request, readings)).await
+                boxed(|| self.contested_files(&any, request, readings)).await
             }
-            readings => Box::pin(self.many_files(&any, request, readings, request.exact)).await,
+            readings => boxed(|| self.many_files(&any, request, readings, request.exact)).await,
         }
     }
 
@@ -138,7 +139,7 @@ impl Query {
         if any.shards == ShardSet::ALL {
             return self.files_here(any, readings, asked, exact).await;
         }
-        Box::pin(self.scattered_files(any, readings, &snapshot, asked, exact)).await
+        boxed(|| self.scattered_files(any, readings, &snapshot, asked, exact)).await
     }
 
     async fn scattered_files(
@@ -220,13 +221,7 @@ impl Query {
             _ => (None, false),
         };
         if !is_done {
-            let Reading { target, wanted, .. } = &readings[answers.len()];
-            let (_turns, readings, at) =
-                (self.turns_for(live, target, wanted).await?, readings.to_vec(), snapshot.clone());
-            let read = live.slowly(move |view| {
-                Ok((read_on(view, &readings, at.as_ref(), Effort::Full, &mut answers)?.0, answers))
-            });
-            (last, answers) = read.await?;
+            (last, answers) = boxed(|| self.read_slowly(live, readings, snapshot.clone(), answers)).await?;
         }
         self.vitals.reads.add(answers.len());
         let last = last
@@ -234,6 +229,22 @@ impl Query {
             .or(snapshot)
             .map_or_else(|| live.view.now(), Ok)?;
         Ok((Token::clone(&last.token), answers))
+    }
+
+    /// Goes on where a quick read has given up.
+    async fn read_slowly(
+        &self,
+        live: &LiveView,
+        readings: &[Reading],
+        at: Option<Snapshot>,
+        mut answers: Vec<Result<FileAnswer>>,
+    ) -> Result<(Option<Snapshot>, Vec<Result<FileAnswer>>)> {
+        let Reading { target, wanted, .. } = &readings[answers.len()];
+        let (_turns, readings) = (self.turns_for(live, target, wanted).await?, readings.to_vec());
+        let read = move |view: &View| {
+            Ok((read_on(view, &readings, at.as_ref(), Effort::Full, &mut answers)?.0, answers))
+        };
+        live.slowly(read).await
     }
 
     /// The view that has the content of `target`, once it has reached the request's token.

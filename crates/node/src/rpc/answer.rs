@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use ogv_core::api::{Call, Pace, Query, Reply, Request, Response, Saved, Saving, Welcome};
-use ogv_core::{Code, NodeId, OpId, PublicKey, Result, SignedLayout, Token, error, fail};
+use ogv_core::{Code, Error, NodeId, OpId, PublicKey, Result, SignedLayout, Token, error, fail};
 use ogv_net::{Lease, Need};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -16,7 +16,7 @@ use crate::feed::Wait;
 use crate::rpc::{Service, kinds};
 use crate::scheduler::{Arrival, ComeBack, Permit, Place};
 use crate::views::LiveView;
-use crate::work::sized;
+use crate::work::{boxed, sized};
 
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
 
@@ -62,8 +62,7 @@ impl Service {
         if let Call::Save(saving) = &mut request.call {
             saving.note_attempt(false, began.elapsed().as_millis() as u32);
         }
-        let (is_long, answer) =
-            (request.call.is_long_read(), self.answer_or_forward(Caller::new(key), request));
+        let (is_long, answer) = (request.call.is_long_read(), self.answer_apart(Caller::new(key), request));
         if is_long { self.scheduler.run_errand(std::future::pending(), answer).await } else { answer.await }
     }
 
@@ -98,7 +97,7 @@ impl Service {
             | Call::SetLayout(_) => false,
             _ => call.aim().1 == Pace::Sweep,
         };
-        Ok(if is_large { Some(self.scheduler.room_for_answer(Need::Bulk).await?) } else { None })
+        Ok(if is_large { Some(boxed(|| self.scheduler.room_for_answer(Need::Bulk)).await?) } else { None })
     }
 
     pub(super) async fn answer_for_peer(
@@ -108,29 +107,31 @@ impl Service {
         hops: u8,
     ) -> Result<Response> {
         let _permit = self.permit(key, from_ref(&request.call), request.exact, false)?;
-        self.answer_or_forward(Caller { hops, ..Caller::new(key) }, request).await
+        self.answer_apart(Caller { hops, ..Caller::new(key) }, request).await
     }
 
-    /// Boxed, or every caller would have its own copy of the code, and a large future.
-    pub(super) fn answer_or_forward(
-        &self,
-        caller: Caller,
-        request: Request,
-    ) -> BoxFuture<'_, Result<Response>> {
-        Box::pin(async move {
-            match self.answer_here(caller.key, &request).await {
-                Err(error) if caller.hops > 0 && matches!(error.code, Code::Unavailable | Code::Behind) => {
-                    let packs = request.token.packs.clone();
-                    let answer = Box::pin(self.forward(caller, request, error)).await;
-                    if answer.as_ref().is_err_and(|error| error.code == Code::Behind) {
-                        Box::pin(self.feeds.check_token_is_held(&packs)).await?;
-                    }
-                    let answer = answer?;
-                    Box::pin(self.learn_level()).await.map(|()| answer)
-                }
-                answer => answer,
+    /// Boxed, or every caller would have its own copy of the code.
+    fn answer_apart(&self, caller: Caller, request: Request) -> BoxFuture<'_, Result<Response>> {
+        Box::pin(async move { self.answer_or_forward(caller, &request).await })
+    }
+
+    /// It holds only what a quick read of a file needs. All else is boxed.
+    pub(super) async fn answer_or_forward(&self, caller: Caller, request: &Request) -> Result<Response> {
+        match self.answer_here(caller.key, request).await {
+            Err(error) if caller.hops > 0 && matches!(error.code, Code::Unavailable | Code::Behind) => {
+                boxed(|| self.answer_elsewhere(caller, request, error)).await
             }
-        })
+            answer => answer,
+        }
+    }
+
+    async fn answer_elsewhere(&self, caller: Caller, request: &Request, error: Error) -> Result<Response> {
+        let answer = self.forward(caller, request.clone(), error).await;
+        if answer.as_ref().is_err_and(|error| error.code == Code::Behind) {
+            self.feeds.check_token_is_held(&request.token.packs).await?;
+        }
+        let answer = answer?;
+        self.learn_level().await.map(|()| answer)
     }
 
     async fn answer_here(&self, key: PublicKey, request: &Request) -> Result<Response> {
@@ -142,7 +143,7 @@ impl Service {
             caller.as_ref().is_err_and(|error| matches!(error.code, Code::RevokedKey | Code::Forbidden));
         let caller = match &request.call {
             Call::Save(saving) if has_stopped || caller.is_ok() => {
-                return Box::pin(self.save(&live, (key, caller), saving, request)).await;
+                return boxed(|| self.save(&live, (key, caller), saving, request)).await;
             }
             Call::Authors { grants } if has_stopped && grants.is_empty() => {
                 return Ok(Response { token: request.token.clone(), reply: Reply::Authors(Vec::new()) });
@@ -161,7 +162,7 @@ impl Service {
                 let _room = self.room_for(&request.call).await?;
                 self.query.answer(live, request, query).await
             }
-            _ => Box::pin(self.answer_rarer(live, caller, request)).await,
+            _ => boxed(|| self.answer_rarer(live, caller, request)).await,
         }
     }
 

@@ -16,6 +16,7 @@ use crate::cluster::reply;
 use crate::rpc::answer::Caller;
 use crate::rpc::{Service, kinds};
 use crate::scheduler::{Arrival, ComeBack, Permit, Queue, STAYS_PER_CONNECTION};
+use crate::work::boxed;
 
 /// A write of up to so many bytes has queued if it takes this much longer than any round trip.
 const SMALL_WRITE: usize = 16 << 10;
@@ -78,7 +79,7 @@ impl Service {
                                 () = gone => Err(error!(Unavailable, "the call was abandoned")),
                                 answers = answers => answers,
                             },
-                            Some(gone) => service.scheduler.run_errand(gone, answers).await,
+                            Some(gone) => boxed(|| service.scheduler.run_errand(gone, answers)).await,
                             None => answers.await,
                         })
                     }
@@ -143,16 +144,19 @@ impl Service {
                 matches!(replies.last(), Some(Ok(Reply::Save(_)))) && call.aim().1 == Pace::Quick;
             let is_small_write = matches!(&call, Call::Save(it) if it.driving.is_none() && matches!(&it.ops[..], [only] if only.op.len() <= SMALL_WRITE));
             let entry = self.vitals.calls.begin(kind, began);
-            let mut request = Request { token: token.clone(), exact, call };
+            let mut request = Request { token, exact, call };
             if reads_back && replies.last().is_some_and(is_voided) {
-                Box::pin(self.fix_cut(&mut request)).await;
+                boxed(|| self.fix_cut(&mut request)).await;
             }
             let answer = match is_first {
                 true => {
-                    entry.charge(pin!(self.receive(session, caller, approach, request, &mut began))).await
+                    entry
+                        .charge(pin!(self.receive(session, caller, approach, &mut request, &mut began)))
+                        .await
                 }
-                false => entry.charge(pin!(self.answer_or_forward(caller, request))).await,
+                false => entry.charge(pin!(self.answer_or_forward(caller, &request))).await,
             };
+            token = request.token;
             entry.end(kinds::ending(&answer));
             if is_small_write && matches!(kinds::ending(&answer), Ending::Answered) {
                 let usual = self.peers.farthest() + SAVE_TIME;
@@ -211,7 +215,7 @@ impl Service {
         session: &Session,
         mut caller: Caller,
         approach: Approach,
-        mut request: Request,
+        request: &mut Request,
         arrived: &mut Instant,
     ) -> Result<Response> {
         // To pass on their calls would take the time and the bandwidth that this node needs to catch up.
@@ -230,7 +234,7 @@ impl Service {
             patience: (approach.patience_ms > 0).then(|| Duration::from_millis(approach.patience_ms.into())),
             is_crowded: Arc::strong_count(&at_door) > STAYS_PER_CONNECTION,
         };
-        let (entered, stayed) = (self.enter(&request, arrival).await, came.elapsed());
+        let (entered, stayed) = (self.enter(request, arrival).await, came.elapsed());
         drop(at_door);
         *arrived += stayed;
         let _place = match entered {

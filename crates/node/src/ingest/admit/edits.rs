@@ -6,6 +6,7 @@ use ogv_core::api::{Response, Saved};
 use ogv_core::{Result, Signed};
 
 use super::batch::{Admission, Batch};
+use crate::work::boxed;
 
 impl Admission {
     pub(super) async fn save_edits(&self, batch: &mut Batch<'_>) -> Result<Response> {
@@ -30,7 +31,7 @@ impl Admission {
         }
         if candidate.finding.is_none() {
             let mut candidates = [Ok(candidate)];
-            Box::pin(self.prepare(batch, &mut candidates)).await;
+            boxed(|| self.prepare(batch, &mut candidates)).await;
             let [prepared] = candidates;
             candidate = prepared?;
         }

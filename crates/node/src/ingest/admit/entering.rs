@@ -18,6 +18,7 @@ use crate::ingest::parents::Parents;
 use crate::ingest::staleness::Finding;
 use crate::ingest::tuning::BYTES_PER_EDIT;
 use crate::scheduler::Work;
+use crate::work::boxed;
 
 impl Admission {
     /// An outcome for each of a call's operations.
@@ -86,7 +87,7 @@ impl Admission {
         }
         let mut finding = match candidate.finding.take() {
             Some(finding) => finding,
-            None => Box::pin(self.vet_late(batch, &candidate)).await?,
+            None => boxed(|| self.vet_late(batch, &candidate)).await?,
         };
         let Candidate { signed, key, parents: Parents { mut needs, earlier, .. }, .. } = candidate;
         self.keep_nodes_granted(batch, &signed).await?;
@@ -101,7 +102,7 @@ impl Admission {
             Finding::Stale(files) => return Ok(Saved::Stale(files)),
             Finding::Held(holds) => {
                 let (riders, granted_at) =
-                    Box::pin(self.checker.sign_holds(batch.live, signed.id, holds)).await?;
+                    boxed(|| self.checker.sign_holds(batch.live, signed.id, holds)).await?;
                 self.vitals.holds.add(1);
                 needs.add(granted_at);
                 riders
@@ -113,7 +114,7 @@ impl Admission {
         if let Body::Step { claim, step: Step::Publish } = signed.op.body
             && !batch.is_import()
         {
-            Box::pin(self.land_before(batch, &signed, key, claim)).await?;
+            boxed(|| self.land_before(batch, &signed, key, claim)).await?;
             seen = batch.live.view.cut();
             needs.join(&seen);
         }
@@ -143,7 +144,7 @@ impl Admission {
             batch.live.reach(&batch.token.packs).await?;
             // It may wait long for its rivals.
             drop(turn);
-            return Ok(match Box::pin(self.claims.land(request, entrant, batch.began)).await? {
+            return Ok(match boxed(|| self.claims.land(request, entrant, batch.began)).await? {
                 Ok((position, landing)) => self.driven(&signed, position, landing),
                 Err(changed) => Saved::Stale(changed),
             });
@@ -160,7 +161,7 @@ impl Admission {
     pub(super) async fn conclude(&self, batch: &mut Batch<'_>, outcomes: &mut [Result<Saved>]) {
         batch.under_way = None;
         if outcomes.iter().any(is_refused) {
-            Box::pin(self.acknowledge_saved(batch, outcomes)).await;
+            boxed(|| self.acknowledge_saved(batch, outcomes)).await;
         }
     }
 

@@ -26,6 +26,9 @@ pub struct Seen {
     /// The version that a merge of each file started from, where that is known.
     #[serde(skip)]
     pub(crate) starts: BTreeMap<FileId, Cut>,
+    /// It had been closed by the time its sides were read.
+    #[serde(skip)]
+    pub(crate) was_closed: bool,
 }
 
 /// How much of a conflict its decider had.
@@ -42,7 +45,15 @@ pub enum Sight {
 impl Seen {
     /// For a caller that gives the token at which it read the conflict and its file.
     pub fn at(conflict: ConflictId, token: Token) -> Self {
-        Self { conflict, token, sight: Sight::File, file: None, reading: None, starts: BTreeMap::new() }
+        Self {
+            conflict,
+            token,
+            sight: Sight::File,
+            file: None,
+            reading: None,
+            starts: BTreeMap::new(),
+            was_closed: false,
+        }
     }
 
     pub(crate) fn outline(conflict: ConflictId, token: Token, file: FileId) -> Self {

@@ -171,7 +171,10 @@ fn sides_are_shown_as_they_are_now_or_else_as_they_were_listed() {
         assert_eq!(now.text.unwrap(), "1\nA\n3\n4\n");
         assert_eq!(b.sides_as_seen(&outline).await.unwrap().text.unwrap(), "1\nA\n3\n");
         a.choose(&now.seen, Choice::Drop, "").await.unwrap();
-        assert_eq!(b.sides(&outline).await.unwrap().text.unwrap(), "1\nA\n3\n");
+        let listed = b.sides(&outline).await.unwrap();
+        assert_eq!(listed.text.unwrap(), "1\nA\n3\n");
+        let (late, made) = calls(&world, b.choose(&listed.seen, Choice::Keep("B".into()), "")).await;
+        assert_eq!((late.unwrap().conclusion(), &made[..]), (Conclusion::Unsaved, "read"));
     })
 }
 

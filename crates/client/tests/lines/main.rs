@@ -21,6 +21,7 @@ mod on_branch;
 mod owed;
 mod paths;
 mod planted;
+mod roughly;
 mod samples;
 mod search;
 mod shapes;

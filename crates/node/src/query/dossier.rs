@@ -9,7 +9,8 @@ use ogv_core::api::{
     Target,
 };
 use ogv_core::{
-    Code, Conflict, EditId, FileId, OpId, Position, Proposal, RepoPath, Result, Signed, Token, Wanted, codec,
+    Code, Conflict, EditId, FileId, FileView, OpId, Position, Proposal, RepoPath, Result, Signed, Token,
+    Wanted, codec,
 };
 use ogv_view::Snapshot;
 
@@ -60,8 +61,16 @@ impl Query {
     ) -> Result<Response> {
         let (token, mut files) =
             self.files(any.clone(), request, &[reading(inquiry, inquiry.file)], false).await?;
-        let (others, operations, sites) = Default::default();
-        let mut dossier = Dossier { file: files.remove(0), others, operations, sites };
+        let ((others, operations, sites), mut file) = (Default::default(), files.remove(0));
+        // Whoever has come too late needs none of its lines.
+        if let Ok(answer) = &file
+            && conflict_in(answer).is_none()
+        {
+            let lines = Default::default();
+            file =
+                Ok(FileAnswer::View(Box::new(FileView { lines, gaps: Vec::new(), ..answer.head().clone() })));
+        }
+        let mut dossier = Dossier { file, others, operations, sites };
         // Its reader asks for what is missing, and knows where else to go.
         if let Err(error) = self.complete(&any, inquiry, &token, &mut dossier).await {
             tracing::debug!(cause = error.message, "a dossier is incomplete");

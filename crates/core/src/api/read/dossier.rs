@@ -26,6 +26,7 @@ pub struct Inquiry {
 /// large or out of reach is left out.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Dossier {
+    /// It has no lines if the conflict is not open.
     pub file: Result<FileAnswer>,
     /// The other files of a held change, each whole and with the conflict.
     pub others: Vec<FileAnswer>,

@@ -50,7 +50,7 @@ eve.push("-o", "from=v1", "HEAD:refs/heads/release/1"), cli("tag", "v1.1", "--br
 expect(export(*OPTIONS)["tags"] == ["v1.1", "v1.2"] and is_mirrored("release/1", "release/1"))
 expect(in_git("v1.1") == in_git("v1") | {"fix": ["1"]} and git(MIRROR, "describe", "release/1") == "v1.2")
 expect(git(MIRROR, "rev-parse", "release/1^") == git(MIRROR, "rev-parse", "v1^{commit}"))
-bob("fetch"), bob("switch", "release/1"), bob.commit({"fix": "1\n2\n3\n"}), bob("push")
+bob("fetch"), bob("switch", "release/1"), bob.commit({"fix": "1\n2\n3\n"}), bob("push", "--follow-tags")
 expect(
     tree(ada.on("release/1"))["fix"] == "1\n2\n3\n"
     and bob("rev-parse", "@{upstream}") == bob("rev-parse", "v1.2^{commit}")

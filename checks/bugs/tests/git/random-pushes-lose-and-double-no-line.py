@@ -11,6 +11,7 @@ from pushing import *
 dice, STEPS = random.Random(int(os.environ.get("SEED", 1))), int(os.environ.get("STEPS", 70))
 FILES = {"NEWS": numbers(3), "a": numbers(60), "b": numbers(60)}
 ada = start(FILES | {".ogvrules": "NEWS=all\n"}, nodes=3, regions=3)
+cluster_up("c", "--round-trips", "5,10,15")
 urls = [node["url"] for node in up.nodes]
 os.environ["OGV_URL"] = ",".join(urls)
 clones = [Clone(name, url=",".join(urls[at:] + urls[:at])) for at, name in ((1, "bob"), (2, "eve"))]

@@ -76,8 +76,9 @@ impl<'a> Mirror<'a> {
     async fn add_to(&mut self, branch: &Branch, exact: &Client) -> Result<Exported> {
         // A mirror never takes the branch back, as it would if another one were ahead of it.
         let mut token = exact.token();
-        if let Some(tip) = branch.tip
-            && let Some(reached) = exported_cut(&branch.git, exact.signer().repository, tip)?
+        let reached = branch.tip.map(|tip| exported_cut(&branch.git, exact.signer().repository, tip));
+        let reached = reached.transpose()?.flatten();
+        if let Some(reached) = &reached
             && reached.cluster == token.cluster
             && !exact.cut().await?.0.covers(&reached.packs)
             && let now = exact.live().snapshot().await?
@@ -87,6 +88,9 @@ impl<'a> Mirror<'a> {
         }
         let exact = &exact.at(token);
         let mut writer = Writer::begin(exact, branch, self.to.message).await?;
+        if let Some(reached) = reached.filter(|_| writer.cut.is_none()) {
+            writer.renews = !exact.cut().await?.0.covers(&reached.packs);
+        }
         if writer.cut.is_none() && self.survivor != branch.tip {
             Imports::refuse_if_lost(exact, branch).await?;
             self.survivor = branch.tip;

@@ -101,6 +101,8 @@ struct Writer<'a> {
     cut: Option<Token>,
     /// The last commit with the tree of a cut, while the tip has only a part of the next. The commit of that cut merges the two.
     fork: Option<ObjectId>,
+    /// Whether the tip names a cut that the cluster lacks, and is to be followed even by the same tree. No push can rest on it.
+    renews: bool,
     trees: Trees<'a>,
     commits: usize,
 }
@@ -121,7 +123,17 @@ impl<'a> Writer<'a> {
         }
         let mut trees = Trees::new(&branch.git, branch.tip)?;
         trees.stale = stale_in(&branch.git, client.signer().repository, branch.tip)?;
-        Ok(Self { branch, message, exporter, tip: branch.tip, cut, fork: None, trees, commits: 0 })
+        Ok(Self {
+            branch,
+            message,
+            exporter,
+            tip: branch.tip,
+            cut,
+            fork: None,
+            renews: false,
+            trees,
+            commits: 0,
+        })
     }
 
     fn git(&self) -> &'a Git {
@@ -152,7 +164,8 @@ impl<'a> Writer<'a> {
         let since = if self.may_differ(client, self.tip)? { None } else { self.cut.as_ref() };
         let start = since.map(|cut| self.start(self.tip, imports).map(|tree| (tree, cut))).transpose()?;
         let tree = self.trees.write_cut(client, start, imports.base, progress).await?;
-        if self.fork.is_some()
+        if std::mem::take(&mut self.renews)
+            || self.fork.is_some()
             || parents != Vec::from_iter(self.tip)
             || parents.is_empty()
             || self.git().tree(self.tip)? != tree

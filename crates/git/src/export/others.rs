@@ -249,10 +249,7 @@ async fn states_in(exact: &Client, main: &Branch) -> Result<[BTreeMap<String, Op
             if let Some(Origin { token, state, .. }) =
                 found.try_id().and_then(|id| own(exact, main, id.detach(), &name))
             {
-                states.insert(
-                    name,
-                    state.filter(|_| token.cluster == exact.token().cluster && cut.covers(&token.packs)),
-                );
+                states.insert(name, state.filter(|_| cut.covers(&token.packs)));
             }
         }
     }
@@ -261,8 +258,10 @@ async fn states_in(exact: &Client, main: &Branch) -> Result<[BTreeMap<String, Op
 
 /// What a commit says of itself, if an export has made it of the branch `name`.
 fn own(client: &Client, main: &Branch, commit: ObjectId, name: &str) -> Option<Origin> {
-    origin(&main.git.commit(commit).ok()?, client.signer().repository)
-        .filter(|it| it.branch.as_deref() == Some(name))
+    let mut found = origin(&main.git.commit(commit).ok()?, client.signer().repository)?;
+    // A restored cluster has the same packs.
+    found.token.cluster = client.token().cluster;
+    (found.branch.as_deref() == Some(name)).then_some(found)
 }
 
 /// From the tree that `old` reads.
@@ -293,8 +292,7 @@ impl Writer<'_> {
             Some(None) => fail!(Invalid, "Git has another branch of that name"),
             _ if name == to.branch => fail!(Invalid, "the mirror has main under that name"),
             Some(Some(Origin { token, .. }))
-                if token.cluster == exact.token().cluster
-                    && !exact.cut().await?.0.covers(&token.packs)
+                if !exact.cut().await?.0.covers(&token.packs)
                     && exact.live().cut().await?.0.covers(&token.packs) =>
             {
                 Ok(None)
@@ -328,7 +326,6 @@ impl Writer<'_> {
     ) -> Result<ObjectId> {
         if let Some((id, Origin { token, .. })) =
             last.and_then(|id| Some((id, own(exact, self.branch, id, at.name())?)))
-            && token.cluster == exact.token().cluster
             && exact.cut().await?.0.covers(&token.packs)
         {
             let old = exact.at(token).following(at.name())?;

@@ -81,7 +81,7 @@ impl History {
             }
         }
         const REBASE: &str = "rebase it onto the mirror, as with `git rebase origin/main`";
-        let base = match local.newest(Vec::from_iter(BTreeSet::from_iter(ends.keys().copied())))?[..] {
+        let mut base = match local.newest(Vec::from_iter(BTreeSet::from_iter(ends.keys().copied())))?[..] {
             [] => {
                 fail!(Invalid, "it descends from no commit of this repository's mirror or imports"; "{REBASE}, or deepen a shallow clone")
             }
@@ -93,7 +93,9 @@ impl History {
                 fail!(Invalid, "it rests on both {} and {}, and neither has the other", short(one), short(other); "{REBASE}")
             }
         };
-        if base.token.cluster != now.token().cluster || !now.cut().await?.0.covers(&base.token.packs) {
+        // A restored cluster has the same packs.
+        base.token.cluster = now.token().cluster;
+        if !now.cut().await?.0.covers(&base.token.packs) {
             let base = short(base.commit.id);
             if !now.is_complete() {
                 fail!(Unavailable, "it rests on {base}, whose work is out of reach"; "push again once the cluster is whole");

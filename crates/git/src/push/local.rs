@@ -29,6 +29,16 @@ pub struct Local {
     trees: RefCell<HashMap<ObjectId, Bytes>>,
 }
 
+#[derive(Default)]
+pub struct References {
+    /// The names of the branches that a clone has fetched from the mirror.
+    pub mirrored: BTreeSet<String>,
+    /// Those of its other branches, which it may have pushed.
+    pub others: BTreeSet<String>,
+    /// The whole names of the mirror's tags.
+    pub tags: Vec<(String, ObjectId)>,
+}
+
 fn run(arguments: &[&str]) -> Result<Vec<u8>> {
     let ran = Command::new("git").args(arguments).stdin(Stdio::null()).stderr(Stdio::inherit()).output();
     let ran = ran.explain(|| "cannot run `git`".into())?;
@@ -58,20 +68,24 @@ impl Local {
         })
     }
 
-    /// The names of the branches that the clone has fetched from the mirror `remote`, and of those that it may have pushed.
-    pub(super) fn branch_names(&self, remote: &str) -> Result<(BTreeSet<String>, BTreeSet<String>)> {
-        let tracking = format!("refs/remotes/{remote}/");
-        let all =
-            run(&["for-each-ref", "--format=%(refname) %(committeremail)", "refs/heads", "refs/remotes"])?;
-        let (mut mirrored, mut others) = (BTreeSet::new(), BTreeSet::new());
-        for (reference, email) in all.lines().filter_map(|line| line.to_str().ok()?.split_once(' ')) {
+    /// `remote` is the mirror.
+    pub(super) fn references(&self, remote: &str) -> Result<References> {
+        let format = "--format=%(refname) %(objectname) %(committeremail)%(taggeremail)";
+        let all = run(&["for-each-ref", format, "refs/heads", "refs/remotes", "refs/tags"])?;
+        let (tracking, mut found) = (format!("refs/remotes/{remote}/"), References::default());
+        for line in all.lines().filter_map(|line| line.to_str().ok()) {
+            let [reference, id, email] = Vec::from_iter(line.splitn(3, ' '))[..] else { continue };
+            let is_exported = email.trim_matches(['<', '>']) == OWN_EMAIL;
             match reference.strip_prefix(&tracking) {
                 Some("HEAD") => {}
-                Some(name) if email.trim_matches(['<', '>']) == OWN_EMAIL => _ = mirrored.insert(name.into()),
-                name => others.extend(name.or(reference.strip_prefix("refs/heads/")).map(Into::into)),
+                Some(name) if is_exported => _ = found.mirrored.insert(name.into()),
+                None if is_exported && reference.starts_with("refs/tags/") => {
+                    found.tags.push((reference.into(), id_from(id.as_bytes())?))
+                }
+                name => found.others.extend(name.or(reference.strip_prefix("refs/heads/")).map(Into::into)),
             }
         }
-        Ok((mirrored, others))
+        Ok(found)
     }
 
     /// The id and the bytes of the object that a revision names, if there is one.

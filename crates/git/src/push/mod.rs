@@ -26,6 +26,7 @@ use ogv_edit::Sealed;
 
 use self::history::{Base, History, short};
 pub use self::local::Local;
+use self::local::References;
 use crate::export::trailers::FOR_MAIN;
 
 /// On each work of a push: its tip, and the name of its branch.
@@ -136,14 +137,14 @@ impl<'a> Pusher<'a> {
         })
     }
 
-    /// The names that Git should know of, each with the tip of this key's push if that is the last work there.
+    /// The references that Git should know of. A branch has the tip of this key's push if that is the last work there.
     ///
     /// Git compares that with its tracking reference, and with what it is to push. So main and release lines have none:
-    /// they take a push from an old base.
+    /// they take a push from an old base. The mirror's tags are there so that `--follow-tags` does not push them.
     #[ogv_core::boxed(?Send)]
     pub async fn list(&self, remote: &str) -> Result<BTreeMap<String, Option<ObjectId>>> {
         // To ask for all the key's branches would cost the nodes a look at every open one.
-        let (mirrored, mut others) = self.local.branch_names(remote)?;
+        let References { mirrored, mut others, tags } = self.local.references(remote)?;
         let mut listed =
             BTreeMap::from_iter(mirrored.into_iter().chain([MAIN.into()]).map(|name| (name, None)));
         others.retain(|name| !listed.contains_key(name) && check_name(name).is_ok());
@@ -156,7 +157,8 @@ impl<'a> Pusher<'a> {
             };
             listed.insert(at.name().into(), tip);
         }
-        Ok(listed)
+        let branches = listed.into_iter().map(|(name, tip)| (format!("refs/heads/{name}"), tip));
+        Ok(branches.chain(tags.into_iter().map(|(name, id)| (name, Some(id)))).collect())
     }
 
     #[ogv_core::boxed(?Send)]

@@ -71,7 +71,7 @@ pub async fn earlier(now: &Client, history: &History, at: &BranchAt) -> Step<Ear
 }
 
 async fn has(exact: &Client, cut: &Token) -> Result<bool> {
-    Ok(cut.cluster == exact.token().cluster && exact.cut().await?.0.covers(&cut.packs))
+    Ok(exact.cut().await?.0.covers(&cut.packs))
 }
 
 /// A commit that is amended or rebased has a new id. The two clash if both come to main, except in a list, which takes both.

@@ -89,7 +89,7 @@ pub async fn run(Args { remote, address, labels }: Args, cx: &Context) -> Result
                     let tip = tip
                         .map(|it| it.to_string())
                         .filter(|it| (it.len() == 40) == (local.object_format == "sha1"));
-                    writeln!(out, "{} refs/heads/{name}", tip.as_deref().unwrap_or("?"))?;
+                    writeln!(out, "{} {name}", tip.as_deref().unwrap_or("?"))?;
                 }
                 writeln!(out)?
             }

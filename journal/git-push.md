@@ -1,0 +1,66 @@
+# Git as a client
+
+**The problem.** Agents, editors and CI speak Git, and Git could neither push to ogv nor see its branches. A team that tried to move a real project stopped there.
+
+## Who takes the push
+
+| Option | Why not |
+|---|---|
+| A Git server in the nodes, or a hook on the mirror | It lacks the pusher's key. And Git refuses an old base for main before any hook runs. |
+| A helper that also fetches | Each clone would work out the history, and two would differ in their ids |
+| **Stock Git from the mirror, and a helper that only pushes** | Chosen |
+
+The helper is a program of ten lines that starts `ogv`. A second binary with the code would link everything twice, and `cargo install` makes no links.
+It reads the clone by running `git`, as only that can read a partial clone.
+
+## One copy of each line
+
+A push is the difference from its base, and takes the place of its pusher's last. Nearly all the work went into never having two copies.
+
+**The close goes first, in a call of its own.** The plan was one call for the close of the old push and the new work. But a call can be saved in part, and a merge can come between.
+Now the close waits for merges and fails if one has won, and only then is the work sent. The price is a round trip, and a branch that is empty if the helper dies in between.
+So the work is signed, and the key's paths are checked, before the close.
+
+**A commit's id is not enough.** We meant to know a repeat by the label with its tip. An amend or a rebase onto a lagging mirror gives it a new id. Two copies of a plain edit clash, which is safe, but a list takes both.
+
+| Option | Why not |
+|---|---|
+| Know a commit by its author and date | Agents commit twice in a second |
+| Refuse if the same key has changed the file since the base | One key in several worktrees could no longer push from any base |
+| **Refuse an entry that the same key has put there since the base** | Chosen |
+
+The random test then found the other order at its eleventh seed: the entry waits on a branch, and its amended commit lands first. So a push that adds to a list also looks at its key's open branches.
+That costs the nodes a look at every open branch, which no other push does. The first version paid it in every push, to tell Git which names exist. Now it asks only about the clone's own names.
+
+**Git is told the true tip,** from the label, and not the clone's tracking reference. With that, Git says "up to date" of a branch that another clone has replaced. And it is told none if the last work is another's, or Git would refuse the very rebase that the hint asks for.
+
+## The time of a push
+
+By `benches/git-push.py`, with 150,000 files and 1,000 open branches. These are medians of 11 in ms, from a build without full optimisation, on three cores of a busy machine.
+
+| Command | One machine | Round trips of 60, 100 and 150 ms |
+|---|---|---|
+| `ogv land` | 228 | 309 |
+| `ogv land PATH` | 51 | 107 |
+| `git push` to main | 149 | 658 |
+| `git push` to a new branch | 130 | 389 |
+| `git push` in place of that | 135 | 439 |
+| Git's own push, to a local disk | 134 | |
+
+The aim was three times a land, and a push to main takes 0.7 and 2.1 times. It is six times a land that names its file, which waits for one round trip between regions.
+A push to main waits for about five, and two of those ask every group what it has. Its floor is two, if it were a claim on main that is withdrawn when stale. That would need a second way to follow an old base, so we kept the branch.
+
+## Branches in the mirror
+
+A branch's commit has other trailers than main's. With `Ogv-Token`, an import would pass over a branch that Git has merged, as an export that comes back.
+
+The mirror finds changed branches by listing all, and then rests for ten times as long as that took. Following the log would be cheaper, but merges are not in the branches' log, so it would need the list too.
+
+| With 1,000 open branches, and 22 pushes in half a minute | Main alone | With branches |
+|---|---|---|
+| The first round | 0.3 s | 3.9 s |
+| Lag of main; of a branch | 0.20 s | 0.21 s; 0.25 s |
+| The mirror's processor time | 0.27 s | 0.78 s |
+| The nodes', pushes and idling included | 3.0 s in 31 | 4.6 s in 35 |
+
+Under a load the list is made as often as its rest allows, which was not measured. A branch's lag then grows with the number that are open.

@@ -139,8 +139,9 @@ impl Branches {
                 continue;
             };
             let commit = async {
+                refuse_nested(&name, if fetched.is_some() { following } else { lines })?;
                 let Some(fetched) = fetched else { return writer.extend_line(exact, &at, to).await };
-                let reference = free_name(&name, following)?;
+                let reference = reference(FOLLOWING, &name)?;
                 Ok(Some((
                     reference,
                     writer.commit_branch(exact, &at, fetched?, [tip; 2], Some(tip), &[]).await?,
@@ -153,7 +154,7 @@ impl Branches {
                         .insert(name.clone(), Some(open.state));
                     made.extend(commit.map(|(reference, commit)| (name, reference, commit)));
                 }
-                Err(cause) if matches!(cause.code, Code::Invalid | Code::Ambiguous | Code::NotFound) => {
+                Err(cause) if !cause.retryable() && cause.code != Code::Io => {
                     // Its old commit would pass for what it has now.
                     gone.extend(following.remove(&name).map(|_| name.clone()));
                     let refused = Refused {
@@ -228,13 +229,13 @@ fn reference(prefix: &str, name: &str) -> Result<FullName> {
 }
 
 /// A reference is a file, so `a` and `a/b` cannot both exist.
-fn free_name(name: &str, taken: &BTreeMap<String, Option<Hash>>) -> Result<FullName> {
+fn refuse_nested(name: &str, taken: &BTreeMap<String, Option<Hash>>) -> Result<()> {
     let (mut above, directory) = (name.match_indices('/').map(|(at, _)| &name[..at]), format!("{name}/"));
     let beneath =
         taken.range(directory.clone()..).next().map(|it| &**it.0).filter(|it| it.starts_with(&directory));
     match above.find(|it| taken.contains_key(*it)).or(beneath) {
         Some(other) => fail!(Invalid, "Git cannot have it beside the branch {other}"),
-        None => reference(FOLLOWING, name),
+        None => Ok(()),
     }
 }
 

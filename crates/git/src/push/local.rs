@@ -70,16 +70,18 @@ impl Local {
 
     /// `remote` is the mirror.
     pub(super) fn references(&self, remote: &str) -> Result<References> {
-        let format = "--format=%(refname) %(objectname) %(committeremail)%(taggeremail)";
+        let format = "--format=%(refname) %(objectname) %(taggeremail) %(committeremail)";
         let all = run(&["for-each-ref", format, "refs/heads", "refs/remotes", "refs/tags"])?;
         let (tracking, mut found) = (format!("refs/remotes/{remote}/"), References::default());
         for line in all.lines().filter_map(|line| line.to_str().ok()) {
-            let [reference, id, email] = Vec::from_iter(line.splitn(3, ' '))[..] else { continue };
-            let is_exported = email.trim_matches(['<', '>']) == OWN_EMAIL;
+            let [reference, id, tagger, committer] = Vec::from_iter(line.splitn(4, ' '))[..] else {
+                continue;
+            };
+            let is_ours = |email: &str| email.trim_matches(['<', '>']) == OWN_EMAIL;
             match reference.strip_prefix(&tracking) {
                 Some("HEAD") => {}
-                Some(name) if is_exported => _ = found.mirrored.insert(name.into()),
-                None if is_exported && reference.starts_with("refs/tags/") => {
+                Some(name) if is_ours(committer) => _ = found.mirrored.insert(name.into()),
+                None if is_ours(tagger) && reference.starts_with("refs/tags/") => {
                     found.tags.push((reference.into(), id_from(id.as_bytes())?))
                 }
                 name => found.others.extend(name.or(reference.strip_prefix("refs/heads/")).map(Into::into)),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ogv_core::{DirectoryMove, OpId, Result};
+use ogv_core::{DirectoryMove, OpId, Result, fail};
 use ogv_edit::Sealed;
 use ogv_edit::branch::Onto;
 
@@ -30,7 +30,9 @@ impl Client {
             match change {
                 Change::Create(entry, bytes) => plan.draft.create(entry, bytes)?,
                 Change::To(view, wish) => files.entry(view.file).or_insert((view, Vec::new())).1.push(wish),
-                Change::MoveDirectory { .. } => unreachable!("a directory's files are given one by one"),
+                Change::MoveDirectory { .. } => {
+                    fail!(Invalid, "a directory's move must name each of its files")
+                }
             }
         }
         for (file, (view, wishes)) in files {

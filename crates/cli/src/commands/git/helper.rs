@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{BufRead, Write};
 
 use anyhow::{Result, bail};
+use ogv_client::MAIN;
 use ogv_core::{Code, fail};
 use ogv_git::{Local, ObjectId, Push, Pushed, Pusher, Refusal, Rejection};
 
@@ -98,7 +99,12 @@ pub async fn run(Args { remote, address, labels }: Args, cx: &Context) -> Result
                 for refspec in batch.drain(..) {
                     let push = options.of(&refspec);
                     out.write_all(
-                        answer(push.reference, pusher.push(&push).await, options.is_quiet).as_bytes(),
+                        answer(
+                            push.reference,
+                            pusher.push(&push).await,
+                            options.is_quiet || options.is_dry_run,
+                        )
+                        .as_bytes(),
                     )?;
                 }
                 writeln!(out)?
@@ -119,8 +125,11 @@ fn answer(reference: &str, outcome: Result<Pushed, Rejection>, is_quiet: bool) -
     let name = reference.splitn(3, '/').last().unwrap_or_default();
     match outcome {
         Ok(Pushed { is_mirrored, merged_as, clashes }) => {
-            if let Some(op) = merged_as.filter(|_| !is_quiet) {
-                output::to_stderr(style::NAME, "ogv", format_args!("main has it, as {}", op.short()));
+            let said = merged_as.map_or("main has all of that already".into(), |op| {
+                format!("main has it, as {}", op.short())
+            });
+            if !is_quiet && (merged_as.is_some() || name == MAIN) {
+                output::to_stderr(style::NAME, "ogv", said);
             }
             clashes
                 .iter()

@@ -121,7 +121,7 @@ impl Client {
             ];
             let seen = Vec::from_iter(seen.into_iter().flatten().filter(|_| !anew));
             let mut plan = client.plan_since(&seen, changes).await?;
-            (plan.each_file, plan.reads_lines, plan.read_at) = (each_file, blame, read_at);
+            (plan.each_file, plan.reads_lines, plan.on_branch.read_at) = (each_file, blame, read_at);
             Ok(plan)
         }
     }

@@ -58,6 +58,7 @@ These replace what the pages below say on the same subjects.
 | [A cheaper client](a-cheaper-client.md) | What the client and the generator cost, and `log --grep` |
 | [A mirror that keeps up](a-mirror-that-keeps-up.md) | One commit for a rush, packs, and tags |
 | [A mirror's first parents are cuts](first-parents-are-cuts.md) | Merges for steps of several commits, and a commit for each branch |
+| [Git as a client](git-push.md) | A helper that only pushes, one copy of each line, and branches in the mirror |
 | [Reading a long history](reading-a-long-history.md) | `log`, `git at`, `sync` and `clone` beside Git, on 70,000 commits |
 | [Serving a request](serving-a-request.md) | The allocator, busy connections, and finding a path |
 | [What level 5 costs](what-level-5-costs.md) | This version and 0.3.0 in turn |

@@ -26,9 +26,16 @@ impl OwnKey {
         let has = |seed| {
             seeds(bytes).any(|it| it == seed) || words(bytes, LETTERS, is_letter).any(|it| encodes(it, &seed))
         };
-        let opens = |key| seeds(bytes).take(TRIES).any(|it| SecretKey::from_seed(it).public() == key);
-        self.secret.is_some_and(has) || self.public.is_some_and(opens)
+        let opens = |key| {
+            seeds(bytes).filter(is_secret).take(TRIES).any(|it| SecretKey::from_seed(it).public() == key)
+        };
+        self.secret.filter(is_secret).is_some_and(has) || self.public.is_some_and(opens)
     }
+}
+
+/// One byte again and again is what files are padded with, and no seed that was drawn at random.
+fn is_secret(seed: &[u8; 32]) -> bool {
+    *seed != [seed[0]; 32]
 }
 
 fn is_letter(byte: u8) -> bool {

@@ -327,12 +327,20 @@ impl View {
     /// The shards in which a conflict may pass `filter`.
     pub fn shards_for_conflicts(&self, filter: &ConflictFilter) -> Result<ShardSet> {
         let Some((_, attempts)) = filter.one_change() else { return self.conflicts.shards_for(filter) };
-        let mut all = Vec::new();
+        let (mut all, mut unknown, mut attempted) = (Vec::new(), Vec::new(), Vec::new());
         for &attempt in attempts {
-            let Some(shards) = self.sets.get(attempt)?.and_then(|set| set.shards) else {
-                return Ok(ShardSet::ALL);
-            };
-            all.extend(shards);
+            match self.sets.get(attempt)? {
+                Some(sets::Set { shards: Some(shards), change, .. }) => {
+                    all.extend(shards);
+                    attempted.extend(change);
+                }
+                Some(_) => return Ok(ShardSet::ALL),
+                None => unknown.push(attempt),
+            }
+        }
+        // A change that gives no name has a row only at its files' views. Its attempt has one everywhere, with its shards.
+        if unknown.iter().any(|change| !attempted.contains(change)) {
+            return Ok(ShardSet::ALL);
         }
         Ok(all.into_iter().collect())
     }

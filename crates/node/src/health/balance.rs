@@ -45,27 +45,34 @@ pub fn crowded(layout: &Layout, loads: &BTreeMap<NodeId, Load>) -> BTreeSet<Node
     layout.regions().iter().filter_map(in_region).collect()
 }
 
-/// Moves the quietest shards of `node` to the idlest of its region, until either would be as busy as the mean. A
-/// shard with a hot file therefore stays where it is, and gets its node more and more to itself.
+/// Moves shards of `node` to the idlest of its region, until either would be as busy as the mean. Its busiest stays, so
+/// a hot file gets its node more and more to itself. Of the others the busier go first, as that takes the fewest moves.
 pub fn relieve(layout: &mut Layout, node: NodeId, loads: &BTreeMap<NodeId, Load>) {
     let (mut others, load) = (candidates(layout, &layout.node(node).region, loads), &loads[&node]);
     let mean = others.iter().map(|(_, busy)| busy).sum::<f64>() / others.len() as f64;
-    // A quiet shard here costs about what an average one does elsewhere.
-    let cost = mean * others.len() as f64 / Shard::COUNT as f64;
-    others.retain(|&(id, _)| id != node && !has_twin(layout, id));
-    others.truncate(if has_twin(layout, node) { 0 } else { RECEIVERS });
+    others.retain(|&(id, _)| id != node);
+    // A piece here costs about what one does elsewhere, where no file is hot.
+    let pieces_elsewhere = others.iter().flat_map(|(id, _)| loads[id].pieces.values()).sum::<u64>();
+    let shards_elsewhere = Shard::COUNT - layout.node(node).shards.iter().count();
+    // Each shard counts for one more, so that shards which are only read cost the same.
+    let each = others.iter().map(|(_, busy)| busy).sum::<f64>()
+        / (pieces_elsewhere + shards_elsewhere as u64).max(1) as f64;
+    let pieces = |shard: &Shard| load.pieces.get(shard).map_or(1, |it| 1 + it);
     let mut shards = Vec::from_iter(layout.node(node).shards.iter());
-    shards.sort_by_key(|shard| load.pieces.get(shard));
+    let each = each.min(load.busy / shards.iter().map(pieces).sum::<u64>() as f64);
+    others.retain(|&(id, _)| !has_twin(layout, id));
+    others.truncate(if has_twin(layout, node) { 0 } else { RECEIVERS });
+    shards.sort_by_key(pieces);
     shards.pop();
     let mut busy = load.busy;
-    for shard in shards {
+    for shard in shards.into_iter().rev() {
+        let cost = each * pieces(&shard) as f64;
         let fit = others.iter_mut().filter(|(to, _)| !layout.would_follow_a_group(shard, node, *to));
         let Some((to, theirs)) = fit.min_by(|a, b| a.1.total_cmp(&b.1)) else { continue };
-        if busy - cost < mean.max(*theirs + cost) || *theirs + cost > mean * (1.0 + UNEVEN) / 2.0 {
-            return;
+        if busy - cost >= mean.max(*theirs + cost) && *theirs + cost <= mean * (1.0 + UNEVEN) / 2.0 {
+            (busy, *theirs) = (busy - cost, *theirs + cost);
+            layout.hand_over(shard, node, *to);
         }
-        (busy, *theirs) = (busy - cost, *theirs + cost);
-        layout.hand_over(shard, node, *to);
     }
 }
 
@@ -174,6 +181,26 @@ mod tests {
         }
         assert!(moves > 0 && layout.serving(HOT).eq([home]));
         assert!(loads(&layout, 0.015, 0.5).values().all(|load| load.busy < CROWDED));
+    }
+
+    #[test]
+    fn a_node_with_a_few_busy_shards_among_idle_ones_sheds_busy_ones() {
+        let mut layout = region_of(8);
+        // A busy shard takes a tenth of a node. The first node has eight, and each other three.
+        let first_of = |id: NodeId| layout.node(id).shards.iter().take(if id.0 == 0 { 8 } else { 3 });
+        let busy = BTreeSet::from_iter(layout.members().flat_map(first_of));
+        let loads = |layout: &Layout| {
+            let load = |id: NodeId| {
+                let own = layout.node(id).shards.iter().filter(|it| busy.contains(it));
+                let pieces = BTreeMap::from_iter(own.map(|shard| (shard, 1000)));
+                (id, Load { busy: pieces.len() as f64 / 10.0, pieces, ..Load::default() })
+            };
+            BTreeMap::from_iter(layout.members().map(load))
+        };
+        let before = loads(&layout);
+        assert_eq!(crowded(&layout, &before), [NodeId(0)].into());
+        relieve(&mut layout, NodeId(0), &before);
+        assert!(loads(&layout).values().all(|load| load.busy <= 0.5));
     }
 
     #[test]

@@ -34,6 +34,7 @@ mod submit;
 mod tags;
 mod tuning;
 mod turnstile;
+mod whereabouts;
 
 pub use authors::Authors;
 pub use calls::{INCOMPLETE, PARALLEL, in_order};

@@ -28,6 +28,8 @@ pub struct Shard(pub u8);
 
 impl Shard {
     pub const COUNT: usize = 256;
+    /// Files that one operation creates share a shard, in runs of this many. See `journal/locality.md`.
+    pub const RUN: u32 = 512;
 
     pub fn all() -> impl Iterator<Item = Shard> {
         (0..=u8::MAX).map(Shard)
@@ -47,7 +49,7 @@ impl Shard {
     }
 
     pub fn of_file(file: FileId) -> Self {
-        Self(file.0.op.0[1].wrapping_add((file.0.index as u8).wrapping_mul(159)))
+        Self(file.0.op.0[1].wrapping_add(((file.0.index / Self::RUN) as u8).wrapping_mul(159)))
     }
 }
 

@@ -7,10 +7,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::edit::{ParentRef, decoding, encoding};
-use crate::salt::Salter;
+use crate::salt::{Salter, SealedText};
 use crate::{
-    Body, Cut, Edit, Format, Hash, OpId, Operation, Piece, Purpose, Result, SecretKey, Seed, Signature,
-    codec, count_lines, fail, limits, v1,
+    Body, Cut, Edit, EditId, FileId, Format, Hash, OpId, Operation, Piece, Purpose, Result, SecretKey, Seed,
+    Shard, Signature, codec, count_lines, fail, limits, v1,
 };
 
 const SIGNATURE_BYTES: usize = 64;
@@ -55,10 +55,38 @@ struct Head<'a> {
 impl Operation {
     /// Signing the same operation with the same key gives the same bytes.
     pub fn sign(self, key: &SecretKey) -> Result<Signed> {
-        let Unsigned { id, mut bytes } = self.encode(|fields| key.seed_for(fields))?;
+        let unsigned = self.encode(|fields| key.seed_for(fields))?;
+        Ok(self.finish(unsigned, key))
+    }
+
+    fn finish(self, Unsigned { id, mut bytes }: Unsigned, key: &SecretKey) -> Signed {
         let signature = key.sign(Purpose::Operation, &id.0);
         bytes.extend(signature.as_bytes());
-        Ok(Signed { id, op: self, signature, bytes: bytes.into() })
+        Signed { id, op: self, signature, bytes: bytes.into() }
+    }
+
+    /// As [`Operation::sign`], with its nonce lengthened so that its first new files are in `shard`. That takes 256 hashes
+    /// of its edits without their text, on average. Without a nonce, they may be in any.
+    pub fn sign_into(mut self, shard: Shard, key: &SecretKey) -> Result<Signed> {
+        let Some(nonce) = self.nonce.clone().filter(|_| self.format != Format::One) else {
+            return self.sign(key);
+        };
+        let (mut fields, format) = (Fields::of(&self)?, self.format as u8);
+        let seed = key.seed_for(&codec::encode(&(format, &fields)));
+        // A nonce is one line, so the others keep their salts.
+        let mut salter = Salter::new(seed, fields.lines()?);
+        fields.sealed_words(&mut salter);
+        let body = codec::encode(&fields.body.convert(&mut salter).expect("copying a reference cannot fail"));
+        let is_aimed = |nonce: &String| {
+            fields.labels.to_mut().insert(crate::NONCE_LABEL.into(), nonce.clone());
+            let (message, labels) = fields.sealed_words(&mut Salter::new(seed, 0));
+            let front = codec::encode(&(format, &fields.head, message, labels));
+            let op = OpId(blake3::Hasher::new().update(&front).update(&body).finalize().into());
+            Shard::of_file(FileId(EditId { op, index: 0 })) == shard
+        };
+        self.nonce = (0_u32..).map(|count| format!("{nonce}.{count:x}")).find(is_aimed);
+        let unsigned = self.encode(|_| seed)?;
+        Ok(self.finish(unsigned, key))
     }
 
     /// For a signer that is elsewhere. `seed` must be random, or its text could be guessed once it is erased.
@@ -192,12 +220,17 @@ impl<'a> Fields<'a> {
         Ok(lines)
     }
 
-    fn id(&self, format: Format, seed: Option<Seed>, lines: usize) -> OpId {
-        let mut salter = Salter::new(seed.unwrap_or(Seed([0; 16])), lines);
+    /// The message and the labels, which take the first salts.
+    fn sealed_words(&self, salter: &mut Salter) -> (SealedText, Vec<[SealedText; 2]>) {
         let message = salter.lines_of(self.message.as_bytes());
         let labels =
             self.labels.iter().map(|(key, value)| [key, value].map(|it| salter.whole(it.as_bytes())));
-        let labels = Vec::from_iter(labels);
+        (message, labels.collect())
+    }
+
+    fn id(&self, format: Format, seed: Option<Seed>, lines: usize) -> OpId {
+        let mut salter = Salter::new(seed.unwrap_or(Seed([0; 16])), lines);
+        let (message, labels) = self.sealed_words(&mut salter);
         let body = self.body.convert(&mut salter).expect("copying a reference cannot fail");
         let sealed = (format as u8, &self.head, message, labels, body);
         OpId(Hash::of(&codec::append(&sealed, Vec::with_capacity(1024))).0)

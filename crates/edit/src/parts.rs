@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::{
     Body, Claim, Driver, Edit, EditId, FileId, Hunk, Level, Listing, Manner, OpId, Piece, Receipt, Result,
-    Step, TrackKind, fail, limits,
+    Shard, Step, TrackKind, fail, limits,
 };
 
 use crate::draft::Claiming;
@@ -456,7 +456,7 @@ impl FileDraft {
 }
 
 /// Adds each part to the first stage after what it builds on. Those of a claim also stay in order, in which the gate
-/// compares a merge with its branch. Gives all their edits.
+/// compares a merge with its branch. New files share shards in runs, however many parts a run takes. Gives all their edits.
 fn sign_parts(
     signer: &Signer,
     about: &About,
@@ -466,7 +466,11 @@ fn sign_parts(
     stages: &mut Vec<Vec<Outgoing>>,
 ) -> Result<Vec<EditId>> {
     let (first, mut depth, mut signed) = (stages.len(), 0, Vec::<EditId>::new());
+    // The shard of the last new files, and how many more it may take.
+    let mut run = None::<(Shard, u32)>;
     for Part { mut edits, continues, .. } in parts {
+        let new = edits.iter().filter(|it| matches!(it, Edit::Create { .. })).count() as u32;
+        let joined = run.filter(|&(_, room)| new > 0 && edits.len() as u32 <= room);
         if let (true, Some(&id)) = (continues, signed.last()) {
             let previous = &stages[first + depth].last().expect("it has been signed").signed;
             crate::split::attach(&mut edits[0], id, &previous.op.edits()[id.index as usize]);
@@ -478,7 +482,11 @@ fn sign_parts(
             Kind::Staged => Body::Staged(edits),
             Kind::Claimed => Body::Part(edits),
         };
-        let part = signer.sign_with(body, about, after, receipts)?;
+        let part = signer.sign_into(joined.map(|it| it.0), body, about, after, receipts)?;
+        if new > 0 {
+            let first = Shard::of_file(FileId(EditId { op: part.signed.id, index: 0 }));
+            run = Some((first, joined.map_or(Shard::RUN, |it| it.1).saturating_sub(new)));
+        }
         signed.extend((0..count).map(|index| EditId { op: part.signed.id, index }));
         stages.resize_with(stages.len().max(first + depth + 1), Vec::new);
         stages[first + depth].push(part);

@@ -6,7 +6,7 @@ use ogv_core::api::{Ack, Submission};
 use ogv_core::branch::series_nonce;
 use ogv_core::{
     Body, Cut, Edit, EditId, FileId, Level, NONCE_LABEL, OpId, Operation, Receipt, RepoPath, Result,
-    SecretKey, Signed, fail, limits,
+    SecretKey, Shard, Signed, fail, limits,
 };
 
 /// A granted key, in one repository.
@@ -116,9 +116,21 @@ impl Signer {
         self.sign(Body::Publish(Vec::from_iter(BTreeSet::from_iter(parts))), about)
     }
 
-    /// The one place where edits become an operation, and are lowered to the repository's level.
     pub(crate) fn sign_with(
         &self,
+        body: Body,
+        about: &About,
+        after: &[Ack],
+        receipts: &BTreeMap<OpId, Receipt>,
+    ) -> Result<Outgoing> {
+        self.sign_into(None, body, about, after, receipts)
+    }
+
+    /// The one place where edits become an operation, and are lowered to the repository's level. Its new files may be
+    /// aimed at a `shard`.
+    pub(crate) fn sign_into(
+        &self,
+        shard: Option<Shard>,
         mut body: Body,
         about: &About,
         after: &[Ack],
@@ -152,7 +164,11 @@ impl Signer {
                 receipts[at] = ack.receipt;
             }
         }
-        Ok(Outgoing { signed: op.sign(&self.key)?, receipts })
+        let signed = match shard {
+            Some(shard) => op.sign_into(shard, &self.key)?,
+            None => op.sign(&self.key)?,
+        };
+        Ok(Outgoing { signed, receipts })
     }
 }
 

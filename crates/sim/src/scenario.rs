@@ -159,15 +159,19 @@ fn hire(world: &mut World, admins: &[Client], cast: Cast) -> Result<Vec<Agent>> 
     }
     let hiring = world.spawn(0, async move {
         try_join_all(grants.iter().map(|it| admin.offer(&admin.client, &it.signed, it.submission()))).await?;
-        let mut draft = Draft::new();
+        // Files that are created together would share a shard.
         for path in if cast != Cast::Untidy { &FIRST_FILES[..] } else { &PATHS[..3] } {
+            let mut draft = Draft::new();
             draft.create(Entry { path: (*path).into(), mode: Mode::File }, admin.new_lines(4))?;
-        }
-        if cast != Cast::Untidy {
-            draft.create(Entry { path: ".ogvrules".into(), mode: Mode::File }, format!("{LIST}=all\n"))?;
-            admin.client.land(draft, "").await?;
-        } else {
-            admin.land(draft).await?;
+            if *path == LIST {
+                draft
+                    .create(Entry { path: ".ogvrules".into(), mode: Mode::File }, format!("{LIST}=all\n"))?;
+            }
+            if cast != Cast::Untidy {
+                admin.client.land(draft, "").await?;
+            } else {
+                admin.land(draft).await?;
+            }
         }
         Ok(admin.client.token())
     });

@@ -77,7 +77,7 @@ pub use timeline::Snapshot;
 pub use trial::ENOUGH_RIVALS;
 
 /// A view in another format is rebuilt from the stores.
-pub const FORMAT: (u32, u32) = (34, ogv_reduce::CHECKPOINT_FORMAT);
+pub const FORMAT: (u32, u32) = (35, ogv_reduce::CHECKPOINT_FORMAT);
 
 #[derive(Clone)]
 pub struct Config {

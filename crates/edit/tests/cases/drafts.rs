@@ -1,7 +1,7 @@
 //! How a draft becomes operations.
 
 use ogv_core::api::Target;
-use ogv_core::{Body, Code, Wanted};
+use ogv_core::{Body, Code, Level, Shard, Signed, Wanted};
 use ogv_edit::{About, Draft};
 use rand::prelude::*;
 
@@ -131,4 +131,19 @@ fn a_plain_draft_is_signed_as_any_other_would_be() {
         plain += u32::from(seal_both_ways(draft, &signer("A"), &about).1);
     }
     assert!((100..300).contains(&plain), "{plain}");
+}
+
+#[test]
+fn new_files_share_shards_in_runs_however_many_parts_those_take() {
+    let mut draft = Draft::new();
+    for number in 0..1500 {
+        draft.create(file(&format!("{number:04}")), "a line of some length\n".repeat(300)).unwrap();
+    }
+    let about = About { nonce: Some("n".into()), level: Level::SUPPORTED, ..About::default() };
+    let sealed = draft.seal_unstaged(&signer("A"), &about).unwrap();
+    assert!(sealed.operations().all(|it| Signed::decode(it.bytes.clone()).unwrap() == *it));
+    let shards = Vec::from_iter(sealed.created().map(|(_, file)| Shard::of_file(file)));
+    let runs = Vec::from_iter(shards.chunk_by(|a, b| a == b).map(<[_]>::len));
+    assert!(sealed.operations().count() > 8 && runs.len() <= 4, "{runs:?}");
+    assert!(runs.iter().all(|&files| files <= Shard::RUN as usize), "{runs:?}");
 }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::{ClusterId, Group, Layout, NodeId, NodeInfo, Placement, ShardSet};
+use crate::{ClusterId, Group, Layout, NodeId, NodeInfo, Placement, Shard, ShardSet};
 
 /// Every view and every token has an entry for each seat that writes, so a region has no more hubs than this.
 const MOST_HUBS: usize = 24;
@@ -23,6 +23,20 @@ fn hubs_for(nodes: usize) -> usize {
 }
 
 impl Layout {
+    /// The nodes of `region` that keep its watchers' mailboxes, each with the [shards of those keys](Shard::of_key).
+    /// A mailbox calls every view, so a large region has only as many as it has hubs.
+    pub fn mailboxes(&self, region: &str) -> Vec<(NodeId, ShardSet)> {
+        let serving = || self.in_region(region).filter(|&id| self.node(id).shards != ShardSet::default());
+        if serving().count() <= FEWEST_HUBS {
+            return serving().map(|id| (id, self.node(id).shards)).collect();
+        }
+        let hubs = self.hubs(region);
+        let leaves = serving().filter(|id| !hubs.contains(id)).take(FEWEST_HUBS.saturating_sub(hubs.len()));
+        let keepers = Vec::from_iter(hubs.iter().copied().chain(leaves));
+        let share = |at: usize| Shard::all().skip(at).step_by(keepers.len()).collect();
+        keepers.iter().enumerate().map(|(at, &id)| (id, share(at))).collect()
+    }
+
     /// A first layout for nodes given as (name, region, address). Groups get three seats where there are
     /// enough nodes, and the nodes that are left over are leaves.
     pub fn plan(

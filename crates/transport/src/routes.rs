@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use ogv_core::{NodeId, Placement, Shard, SignedLayout, StreamId};
+use ogv_core::{NodeId, Placement, Shard, ShardSet, SignedLayout, StreamId};
 use smallvec::SmallVec;
 
 use crate::peer::Peer;
@@ -17,6 +17,7 @@ pub(crate) enum Route {
     Home,
     Write,
     Shard(Shard),
+    Mailbox(Shard),
     Stream(StreamId),
 }
 
@@ -46,6 +47,7 @@ pub(crate) struct Region {
     nodes: Vec<NodeId>,
     writers: Vec<NodeId>,
     by_shard: Vec<Vec<NodeId>>,
+    mailboxes: Vec<(NodeId, ShardSet)>,
     /// Its quickest answer so far, in microseconds. 0 until there is one.
     quickest: AtomicU64,
 }
@@ -89,6 +91,7 @@ impl Routes {
             Region {
                 writers: those(&|id| layout.takes_writes(id)),
                 by_shard: by_shard.collect(),
+                mailboxes: layout.mailboxes(&name),
                 name,
                 nodes,
                 quickest: AtomicU64::new(0),
@@ -159,6 +162,11 @@ impl Routes {
                 Route::Any | Route::Home => (&region.nodes, turn.reads % region.nodes.len().min(HELPERS)),
                 Route::Write => (&region.writers, turn.writes),
                 Route::Shard(shard) => (&region.by_shard[usize::from(shard.0)], turn.reads % READERS),
+                Route::Mailbox(shard) => {
+                    holders.clear();
+                    holders.extend(region.mailboxes.iter().filter(|it| it.1.contains(shard)).map(|it| it.0));
+                    (&holders, turn.reads % READERS)
+                }
                 Route::Stream(stream) => {
                     let group =
                         layout.group_of(stream).into_iter().flat_map(|at| layout.groups[at].holders());
@@ -193,7 +201,7 @@ impl Routes {
         let suitable = self.suitable(route, turn);
         let mut chosen = suitable.clone();
         // A new connection to another region takes two round trips. A neighbour has one, and is asked meanwhile.
-        if let (Route::Shard(_), &[own, far, ..]) = (route, &chosen[..])
+        if let (Route::Shard(_) | Route::Mailbox(_), &[own, far, ..]) = (route, &chosen[..])
             && !self.is_in(far, turn.region)
             && self.peer(far).link().current().is_none()
         {

@@ -131,6 +131,8 @@ pub enum Aim<'a> {
     /// One that stores packs.
     Writer,
     Shard(Shard),
+    /// The one with the [mailbox](crate::Layout::mailboxes) for keys of this shard.
+    Mailbox(Shard),
     /// The one with this file's shard, which only a view can look up.
     Path(&'a RepoPath),
     /// One that stores this stream.

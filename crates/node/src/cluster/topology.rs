@@ -30,6 +30,8 @@ pub struct Topology {
     pub hash: u32,
     /// Each node's shards before shards were last moved. It serves those until their new nodes are ready.
     pub former: Vec<ShardSet>,
+    /// The shards of the keys whose [mailbox](Layout::mailboxes) this node keeps.
+    pub mail: ShardSet,
     /// This node, the rest of its region, and then the others.
     pub nearest: Route,
     shards: Vec<Route>,
@@ -71,11 +73,13 @@ impl Topology {
             let nodes = Vec::from_iter(layout.in_region(region));
             nodes.get(rank % nodes.len().max(1)).copied().filter(|_| *region != layout.node(me).region)
         };
+        let mut mailboxes = layout.mailboxes(&layout.node(me).region).into_iter();
         let mut topology = Topology {
             me,
             hash: u32::from_le_bytes(layout.hash().0.as_chunks().0[0]),
             envoys: layout.regions().iter().filter_map(envoy).collect(),
             fellows: fellows(layout, me),
+            mail: mailboxes.find(|(keeper, _)| *keeper == me).unwrap_or_default().1,
             awaited_holders: layout.awaited_holders(),
             former,
             nearest: nearest.into(),

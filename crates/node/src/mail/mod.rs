@@ -1,7 +1,7 @@
 //! Gathers every shard's notices for this node's watchers, so that each of them needs only this node.
 //!
 //! A view makes the notices of its own files, and hands them over (`source`). While a node has watchers, a `collector`
-//! asks each view of its region for those that are meant for keys of the node's shards, and sorts them into a `mailbox`.
+//! asks each view of its region for those that are meant for the node's share of the keys, and sorts them into a `mailbox`.
 //! So what passes between nodes follows the notices, and not the number of watchers.
 
 mod collector;
@@ -31,9 +31,10 @@ impl Mailboxes {
         Self { views, peers, open: Mutex::default() }
     }
 
-    /// One that has the notices for keys of `homes`: that of this node's shards, or else one of all notices.
+    /// One that has the notices for keys of `homes`: that of this node's own keys, or else one of all notices.
     pub fn having(&self, live: &Arc<LiveView>, homes: ShardSet) -> Arc<Mailbox> {
-        let homes = if live.shards.covers(&homes) { live.shards } else { ShardSet::ALL };
+        let own = self.peers.topology().mail;
+        let homes = if own.covers(&homes) { own } else { ShardSet::ALL };
         let (open, count) = &mut *self.open.lock();
         open.retain(|mailbox| !mailbox.is_closed());
         if let Some(mailbox) = open.iter().find(|mailbox| mailbox.homes == homes) {

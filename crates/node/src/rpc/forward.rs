@@ -47,7 +47,7 @@ impl Service {
         if own.code == Code::Unavailable && self.lacks_a_shard_for(&request.call) {
             route = Vec::from_iter(in_turn(&all));
         } else if hops > 1
-            && matches!(request.call.aim().0, Aim::Shard(_) | Aim::Path(_))
+            && matches!(request.call.aim().0, Aim::Shard(_) | Aim::Mailbox(_) | Aim::Path(_))
             && !route.iter().any(is_up)
         {
             route.extend(in_turn(&topology.nearest));
@@ -98,6 +98,7 @@ impl Service {
         let serving = |shard| (topology.serving(shard).to_vec(), true);
         match request.call.aim().0 {
             Aim::Shard(shard) if !asks_other_shards(&request.call) => serving(shard),
+            Aim::Mailbox(shard) => serving(shard),
             Aim::Path(path) => {
                 self.shard_of(path, request).map_or_else(|_| (nearest.collect(), false), serving)
             }

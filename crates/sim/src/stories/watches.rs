@@ -33,10 +33,14 @@ impl Scene {
     }
 
     fn unwatched() -> Self {
+        Self::on(9)
+    }
+
+    fn on(nodes: usize) -> Self {
         let (world, clients) =
-            cluster(9, 3, Placement::Global, |world| found_at(world, Level::SUPPORTED, 0).unwrap());
+            cluster(nodes, 3, Placement::Global, |world| found_at(world, Level::SUPPORTED, 0).unwrap());
         let (shard, layout) = (Shard::of_key(world.admin.public()), world.layout().clone());
-        let home = layout.in_region("r0").find(|&id| layout.node(id).shards.contains(shard)).unwrap();
+        let home = layout.mailboxes("r0").iter().find(|(_, keys)| keys.contains(shard)).unwrap().0;
         let (watcher, writer) = (clients[0].clone(), clients[1].clone());
         Self { world, watcher, writer, home, heard: Arc::default(), rounds: 0 }
     }
@@ -106,6 +110,17 @@ fn a_watcher_asks_one_node_and_is_told_without_a_look_at_the_past() {
     let mut scene = Scene::new();
     assert_eq!(scene.busy_with("notices"), [scene.home]);
     assert_eq!(scene.calls("catch_up").iter().sum::<u64>(), 0);
+}
+
+#[test]
+fn in_a_large_region_a_watcher_asks_a_hub_and_hears_all_while_that_is_away() {
+    let mut scene = Scene::on(36);
+    scene.watch();
+    assert_eq!(scene.busy_with("notices"), [scene.home]);
+    let hubs = scene.world.layout().hubs("r0");
+    assert!(hubs.len() < 12 && scene.world.layout().mailboxes("r0").iter().map(|it| it.0).eq(hubs));
+    scene.world.kill(scene.home).unwrap();
+    assert!(scene.hears_of_new_edits(5000));
 }
 
 #[test]

@@ -86,7 +86,7 @@ pub enum Subject {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Subscription {
     pub subject: Subject,
-    /// [That of the author's key](Shard::of_key). Any node can answer, but those of this shard do at the least cost.
+    /// [That of the author's key](Shard::of_key). Any node can answer, but the one with its mailbox does at the least cost.
     pub home: Shard,
     pub cursor: NoticeCursor,
     /// As an outline has all of a change's files, an author may then be told of only one of them.

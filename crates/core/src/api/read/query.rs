@@ -91,7 +91,7 @@ impl Query {
                 let aim = readings.first().map_or(Aim::Any, |first| first.target.aim());
                 (aim, if readings.len() <= FEW_FILES { Pace::Quick } else { Pace::Sweep })
             }
-            Query::Notices(subscription) => (Aim::Shard(subscription.home), Pace::Poll),
+            Query::Notices(subscription) => (Aim::Mailbox(subscription.home), Pace::Poll),
             Query::Dossier(inquiry) => (Aim::Shard(Shard::of_file(inquiry.file)), Pace::Sweep),
             Query::Set(op) => (Aim::Shard(Shard::of_op(*op)), Pace::Quick),
             Query::FileLog { target, .. } => (target.aim(), Pace::Sweep),

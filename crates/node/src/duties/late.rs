@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::api::Target;
 use ogv_core::{
@@ -235,9 +236,13 @@ impl Duties {
                 *at = Instant::now();
             }
         }
-        for Position { stream, .. } in Vec::from_iter(now.cut.beyond(&seen.cut).iter()) {
-            let first = Position { stream, number: seen.cut.get(stream) + 1 };
-            let Some(late) = self.find_late(live, first, streams.contains(&stream)).await? else {
+        let first_of = |last: Position| Position { number: seen.cut.get(last.stream) + 1, ..last };
+        let firsts = Vec::from_iter(now.cut.beyond(&seen.cut).iter().map(first_of));
+        // A node that has been away asks about every stream, and changes to its files wait meanwhile.
+        let finding = firsts.iter().map(|&it| self.find_late(live, it, streams.contains(&it.stream)));
+        let found = join_all(Vec::from_iter(finding)).await;
+        for (first @ Position { stream, .. }, late) in firsts.into_iter().zip(found) {
+            let Some(late) = late? else {
                 streams.remove(&stream);
                 continue;
             };

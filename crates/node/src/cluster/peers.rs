@@ -324,6 +324,20 @@ impl Peers {
         }
     }
 
+    /// The same, but it fails as soon as the node is found to have stopped.
+    pub async fn call_while_up<T: DeserializeOwned>(
+        &self,
+        limit: Duration,
+        to: NodeId,
+        call: &PeerCall,
+    ) -> Result<T> {
+        tokio::select! {
+            biased;
+            answer = self.call_within(limit, to, call) => answer,
+            () = self.overdue(to, limit), if to != self.me => fail!(Unavailable, "node {} has stopped; try again", to.0),
+        }
+    }
+
     /// Notes how late the answer is, unless its `delay` says that the call may take long anywhere.
     pub(super) async fn call_timed<T: DeserializeOwned>(
         &self,

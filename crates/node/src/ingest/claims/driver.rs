@@ -379,7 +379,7 @@ impl Driver {
         let mut nodes = BTreeSet::from_iter(shards.iter().flat_map(|shard| topology.serving(shard).to_vec()));
         nodes.retain(|&node| node == peers.me || !peers.is_down(node));
         let call = PeerCall::Mended(Cut::clone(&now.cut));
-        let hear = async |node| live.reach(&peers.call::<Cut>(node, &call).await?).await;
+        let hear = async |node| live.reach(&peers.call_while_up::<Cut>(STOOD, node, &call).await?).await;
         timeout(STOOD, join_all(Vec::from_iter(nodes.into_iter().map(hear)))).await.ok();
         Ok(())
     }
@@ -731,7 +731,8 @@ impl Driver {
         if !self.claims.is_witnessed(&attempt) || peers.has_stopped(attempt.driver) {
             return None;
         }
-        peers.call_within::<Vec<_>>(time, attempt.driver, &PeerCall::Stages(vec![id])).await.ok()?.pop()?
+        let call = PeerCall::Stages(vec![id]);
+        peers.call_while_up::<Vec<_>>(time, attempt.driver, &call).await.ok()?.pop()?
     }
 
     async fn are_over_within(&self, time: Duration, attempts: &[OpId]) -> bool {

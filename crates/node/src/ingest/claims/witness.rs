@@ -321,7 +321,7 @@ impl Claims {
         let (peers, driver) =
             (&self.query.peers, claim.attempt.expect("only an attempt has witnesses").driver);
         let stages = peers
-            .call_within::<Vec<Option<Stage>>>(FRESH_LOOK, driver, &PeerCall::Stages(vec![claim.id]))
+            .call_while_up::<Vec<Option<Stage>>>(FRESH_LOOK, driver, &PeerCall::Stages(vec![claim.id]))
             .await;
         stages.is_ok_and(|it| it == [None])
     }

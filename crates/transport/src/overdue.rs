@@ -153,6 +153,8 @@ impl Watch<'_> {
         if health.silence(self.sent) >= HEDGE_DELAY * (1 + u32::from(is_waiting)) {
             if self.pace <= Pace::Round {
                 health.suspect();
+                // Or the write that follows a read would wait for the same node.
+                self.peer.writes.suspect();
             }
             return true;
         }

@@ -26,7 +26,7 @@ pub const OUT_OF_REACH: Duration = Duration::from_secs(5);
 /// A claim that has been silent for this long has stalled, as has a `Publish` that is not saved in this time.
 /// It may then be voided, and is listed among the conflicts.
 pub const CLAIM_STALLED: Duration = Duration::from_secs(2);
-/// An attempt's driver is asked about it once it has been pending for this long, and has as long to answer.
+/// An attempt is ended once its driver has not vouched for it for this long. A driver that is asked has as long to answer.
 pub const DRIVER_SILENT: Duration = Duration::from_secs(1);
 /// How long an attempt stays pending for its client to make it again.
 pub const LINGER: Duration = Duration::from_secs(1);

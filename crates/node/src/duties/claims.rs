@@ -1,6 +1,6 @@
 //! Ends the claims that nobody is driving.
 //!
-//! An attempt is ended by its two witnesses, once its driver is silent. One that has no witness left, and a claim that
+//! An attempt is ended by its two witnesses, once its driver is silent or found down. One that has no witness left, and a claim that
 //! waits for its author's step, can put nothing new in the tree, so any node of the home may void those.
 //! What was restored or imported may have been published since, and is ended only when someone waits for it.
 
@@ -15,7 +15,9 @@ use tokio::time::{Instant, sleep};
 
 use crate::cluster::PeerCall;
 use crate::duties::Duties;
-use crate::duties::tuning::{DRIVER_SILENT, REGION_TURN, ROUND, VOIDS};
+use crate::duties::tuning::{
+    DRIVER_ASKED, DRIVER_SILENT, REGION_TURN, ROUND, URGENT_ROUND, VOIDS, WATCHFUL_ROUND,
+};
 use crate::ingest::Stage;
 use crate::views::LiveView;
 
@@ -39,7 +41,9 @@ impl Duties {
     pub(super) async fn keep_ending_claims(self: Arc<Self>) {
         let mut watched = Watched::new();
         loop {
-            sleep(ROUND).await;
+            let is_urgent = |it: &Watch| self.is_driver_down(&it.claim) && it.since.elapsed() < DRIVER_SILENT;
+            let round = |it: &Watch| if is_urgent(it) { URGENT_ROUND } else { WATCHFUL_ROUND };
+            sleep(watched.values().map(round).min().unwrap_or(ROUND)).await;
             if let Err(error) = self.end_idle(&mut watched).await {
                 tracing::debug!(%error, "cannot end the idle claims yet");
                 // Drivers could not be heard either, so each gets its full time again.
@@ -64,10 +68,9 @@ impl Duties {
             self.claims.take_steps(live, steps, &live.view.cut()).await?;
         }
         self.watch(live, watched);
+        self.ask_drivers(watched.values_mut().filter(|it| self.is_overdue(it, &doubted))).await;
         let mut idle =
             Vec::from_iter(watched.values_mut().filter(|it| self.is_idle(it, &doubted)).take(VOIDS));
-        self.ask_drivers(&mut idle).await;
-        idle.retain(|it| self.is_idle(it, &doubted));
         let unasked = idle.iter_mut().filter(|it| it.is_history.is_none());
         join_all(Vec::from_iter(
             unasked.map(async |it| it.is_history = self.is_history(it.claim.at).await.ok()),
@@ -122,12 +125,30 @@ impl Duties {
         }
     }
 
-    fn is_idle(&self, Watch { claim, since, is_history, is_awaited }: &Watch, doubted: &Cut) -> bool {
-        if since.elapsed() < DRIVER_SILENT
-            || !is_awaited && (*is_history == Some(true) || doubted.contains(claim.at))
-        {
+    fn is_driver_down(&self, claim: &PendingClaim) -> bool {
+        let attempt = claim.attempt.filter(|it| self.claims.is_witnessed(it));
+        attempt.is_some_and(|it| it.driver != self.peers.me && self.peers.is_down(it.driver))
+    }
+
+    /// Whether it has been pending for longer than a sound driver takes, and this node may end it.
+    fn is_overdue(&self, Watch { claim, since, is_history, is_awaited }: &Watch, doubted: &Cut) -> bool {
+        let trip = claim
+            .attempt
+            .filter(|it| self.claims.is_witnessed(it))
+            .and_then(|it| self.peers.round_trip(it.driver));
+        since.elapsed() >= DRIVER_SILENT.min(DRIVER_ASKED + trip.unwrap_or_default())
+            && (*is_awaited || *is_history != Some(true) && !doubted.contains(claim.at))
+    }
+
+    fn is_idle(&self, watch @ Watch { claim, since, .. }: &Watch, doubted: &Cut) -> bool {
+        if !self.is_overdue(watch, doubted) {
             return false;
         }
+        // A false alarm costs only the attempt, and must last through a look.
+        let silence = match self.is_driver_down(claim) {
+            true => DRIVER_SILENT.min(DRIVER_ASKED + self.scheduler.delay()),
+            false => DRIVER_SILENT,
+        };
         let (topology, me) = (self.peers.topology(), self.peers.me);
         let other = self.claims.other_witness(claim);
         if other.is_some_and(|it| self.peers.is_down(it)) && claim.refusals.contains(&me) {
@@ -135,10 +156,8 @@ impl Duties {
         }
         // Those who may end it take turns, so that as a rule one `Void` is signed.
         let patience = match claim.attempt.filter(|it| self.claims.is_witnessed(it)) {
-            Some(attempt) if attempt.witnesses[0] != me && claim.refusals.is_empty() => {
-                DRIVER_SILENT + REGION_TURN
-            }
-            Some(_) => DRIVER_SILENT,
+            Some(attempt) if attempt.witnesses[0] != me && claim.refusals.is_empty() => silence + REGION_TURN,
+            Some(_) => silence,
             None => {
                 let own = &topology.layout().node(me).region;
                 CLAIM_STALLED
@@ -151,9 +170,9 @@ impl Duties {
     }
 
     /// Gives each attempt more time whose driver says that it is still at work.
-    async fn ask_drivers(&self, idle: &mut [&mut Watch]) {
+    async fn ask_drivers(&self, watches: impl Iterator<Item = &mut Watch>) {
         let mut by_driver = BTreeMap::<NodeId, Vec<&mut Watch>>::new();
-        for watch in idle.iter_mut().filter(|it| it.claim.refusals.is_empty()) {
+        for watch in watches.filter(|it| it.claim.refusals.is_empty()) {
             if let Some(attempt) = watch.claim.attempt.filter(|it| self.claims.is_witnessed(it)) {
                 by_driver.entry(attempt.driver).or_default().push(watch);
             }
@@ -166,7 +185,7 @@ impl Duties {
 
     async fn ask_driver(&self, driver: NodeId, watches: Vec<&mut Watch>) {
         let call = PeerCall::Stages(watches.iter().map(|it| it.claim.id).collect());
-        let asked = self.peers.call_within::<Vec<Option<Stage>>>(DRIVER_SILENT, driver, &call);
+        let asked = self.peers.call_while_up::<Vec<Option<Stage>>>(DRIVER_SILENT, driver, &call);
         for (watch, stage) in watches.into_iter().zip(asked.await.unwrap_or_default()) {
             watch.since = stage.map_or(watch.since, |_| Instant::now());
         }

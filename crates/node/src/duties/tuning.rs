@@ -8,6 +8,11 @@ pub use ogv_core::periods::{DRIVER_SILENT, LATELY, STOOD};
 pub const REGION_TURN: Duration = Duration::from_millis(400);
 /// How often the pending claims are looked at.
 pub const ROUND: Duration = Duration::from_millis(250);
+/// And while this node may have to end some, or must.
+pub const WATCHFUL_ROUND: Duration = Duration::from_millis(100);
+pub const URGENT_ROUND: Duration = Duration::from_millis(20);
+/// An attempt's driver is asked about it once it has been pending for this long and a round trip. One that is down gets no more time.
+pub const DRIVER_ASKED: Duration = Duration::from_millis(130);
 /// Claims that are voided at once.
 pub const VOIDS: usize = 64;
 /// Files that are looked at together for late edits.

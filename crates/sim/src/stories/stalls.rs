@@ -2,11 +2,15 @@
 
 use std::sync::Arc;
 
+use futures::future::try_join_all;
 use ogv_client::{Change, Wish};
+use ogv_core::Level;
 use parking_lot::Mutex;
+use rand::prelude::*;
 use tokio::time::{Instant, sleep};
 
 use super::*;
+use crate::scenario::found_at;
 
 const AGENTS: usize = 12;
 
@@ -70,4 +74,95 @@ fn regions_that_write_by_themselves_keep_their_pace_through_a_cut_and_its_heal()
     world.mend().unwrap();
     let healed = slowest(&mut world, &landings, 4000);
     assert!(cut < 1000 && healed < usual + 250, "{usual} ms, then {cut} and {healed}");
+}
+
+const SHARED_FILES: usize = 48;
+const SHARING_AGENTS: usize = 30;
+
+/// Every second agent changes one file, and the others three, of files that all share. Each keeps to one of so many `places`.
+async fn keep_changing(client: Client, agent: usize, places: usize, landings: Landings) -> Result<()> {
+    let (mut rng, line) = (StdRng::seed_from_u64(agent as u64), 2 * (agent % places) as u32);
+    loop {
+        sleep(Duration::from_millis(rng.gen_range(0..200))).await;
+        let (began, text) = (Instant::now(), format!("{}\n", rng.r#gen::<u64>()));
+        let change = async |file: usize| {
+            let view = Arc::new(client.read_path(&*format!("shared{file}")).await?);
+            anyhow::Ok(Change::To(view, Wish::Splice(line..line + 1, text.clone().into())))
+        };
+        let files = rand::seq::index::sample(&mut rng, SHARED_FILES, 1 + agent % 2 * 2).into_vec();
+        let changes = try_join_all(files.into_iter().map(change)).await?;
+        client.land(client.plan(changes).await?, "").await?;
+        landings.lock().push((agent, began.elapsed().as_millis() as Time));
+    }
+}
+
+fn sharing(nodes: usize, places: usize) -> (World, Landings) {
+    let (mut world, admins) = cluster(nodes, 3, Placement::Global, |world| {
+        found_at(world, Level::SUPPORTED, 0).unwrap();
+        (world.step, world.network.distance) = (4, 24);
+    });
+    let admin = admins[0].clone();
+    let token = world.wait(0, async move {
+        let create = |file: usize| {
+            let (mut draft, path) = (Draft::new(), format!("shared{file}").as_str().into());
+            draft.create(Entry { path, mode: Mode::File }, "text\n".repeat(2 * places)).unwrap();
+            admin.land(draft, "")
+        };
+        try_join_all((0..SHARED_FILES).map(create)).await?;
+        Ok(admin.token())
+    });
+    let landings = Landings::default();
+    for agent in 0..SHARING_AGENTS {
+        let admin = &admins[agent % 3];
+        let client = admin.cluster().client_for(admin.signer().key.clone(), admin.signer().author);
+        client.observe(&token).unwrap();
+        let landings = landings.clone();
+        world.spawn(agent % 3, async move { keep_changing(client, agent, places, landings).await.unwrap() });
+    }
+    slowest_of_each(&mut world, &landings, 2500);
+    (world, landings)
+}
+
+/// The longest edit of one file, and change of several, that end in the next `time`. Every agent must have one.
+fn slowest_of_each(world: &mut World, landings: &Landings, time: Time) -> [Time; 2] {
+    world.run_for(time);
+    let landed = std::mem::take(&mut *landings.lock());
+    assert!((0..SHARING_AGENTS).all(|agent| landed.iter().any(|it| it.0 == agent)), "an agent has stopped");
+    [0, 1].map(|kind| landed.iter().filter(|it| it.0 % 2 == kind).map(|it| it.1).max().unwrap())
+}
+
+/// Freezes each of these nodes in turn, and gives the longest change to several files.
+fn slowest_through_freezes(world: &mut World, landings: &Landings, nodes: &[u16]) -> Time {
+    let freeze = |&node: &u16| {
+        world.process(NodeId(node)).unwrap().is_paused = true;
+        let frozen = slowest_of_each(world, landings, 2800);
+        world.mend().unwrap();
+        frozen[1].max(slowest_of_each(world, landings, 2500)[1])
+    };
+    nodes.iter().map(freeze).max().unwrap()
+}
+
+/// For a while after the first has woken, drivers ask their files' nodes about late edits.
+#[test]
+fn changes_to_several_files_wait_under_a_second_while_nodes_freeze_in_turn() {
+    let (mut world, landings) = sharing(3, SHARING_AGENTS);
+    let slowest = slowest_through_freezes(&mut world, &landings, &[0, 2, 1]);
+    assert!(slowest < 1000, "{slowest} ms");
+}
+
+#[test]
+fn the_rivals_of_a_frozen_drivers_attempts_do_not_wait_out_its_silence() {
+    let (mut world, landings) = sharing(6, 4);
+    let slowest = slowest_through_freezes(&mut world, &landings, &[1, 3]);
+    assert!(slowest < 1500, "{slowest} ms");
+}
+
+#[test]
+fn a_node_that_is_back_among_many_streams_holds_up_no_change_for_a_second() {
+    let (mut world, landings) = sharing(12, SHARING_AGENTS);
+    world.kill(NodeId(0)).unwrap();
+    let away = slowest_of_each(&mut world, &landings, 4000);
+    world.mend().unwrap();
+    let back = slowest_of_each(&mut world, &landings, 3000);
+    assert!(away[0].max(back[0]) < 450 && away[1].max(back[1]) < 1000, "{away:?} ms, and then {back:?}");
 }

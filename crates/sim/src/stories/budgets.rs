@@ -3,6 +3,7 @@
 //! Every run gives the same counts, but for a few allocations in ten thousand, which follow the seeds of hash maps.
 
 mod decisions;
+mod regions;
 
 use std::array::from_fn;
 

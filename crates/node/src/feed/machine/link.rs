@@ -185,7 +185,9 @@ impl Machine {
             group.sources.remove(&id);
             group.readers.remove(&Reader::Link(id));
         }
-        if !self.links.values().any(|other| other.node == link.node && !other.is_suspect) {
+        // Its dialler closes a link that nothing uses, which says nothing of either node.
+        let was_unused = !link.is_suspect && link.used_at + UNUSED_LINK / 2 <= self.now;
+        if !was_unused && !self.links.values().any(|other| other.node == link.node && !other.is_suspect) {
             let dial_at = self.now + if link.heard_at.is_some() { Duration::ZERO } else { REDIAL };
             let peer = self.peer(link.node);
             (peer.is_down, peer.dial_at) = (true, dial_at);

@@ -148,7 +148,7 @@ impl Routes {
     /// Up to two suitable nodes at home, then one in each other region, nearest first.
     fn suitable(&self, route: Route, turn: Turn) -> Candidates {
         let layout = &self.layout.layout;
-        let (mut chosen, mut holders) = (Candidates::new(), Vec::new());
+        let (mut chosen, mut holders) = (Candidates::new(), Candidates::new());
         let reach = if matches!(route, Route::Home) { 1 } else { self.regions.len() };
         let away = |region: &Region| match region.quickest.load(Relaxed) {
             0 => UNTRIED_MICROS,
@@ -158,7 +158,7 @@ impl Routes {
         let mut regions = SmallVec::<[_; 8]>::from_iter(regions.map(|region| (away(region), region)));
         regions[1..].sort_by_key(|(micros, _)| *micros);
         for (distance, (_, region)) in regions.into_iter().enumerate() {
-            let (suitable, first) = match route {
+            let (suitable, first): (&[NodeId], _) = match route {
                 Route::Any | Route::Home => (&region.nodes, turn.reads % region.nodes.len().min(HELPERS)),
                 Route::Write => (&region.writers, turn.writes),
                 Route::Shard(shard) => (&region.by_shard[usize::from(shard.0)], turn.reads % READERS),

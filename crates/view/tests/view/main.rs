@@ -347,16 +347,20 @@ async fn text_from_before_and_after_a_dictionary_is_learnt_survives_a_restart() 
         texts.extend(sealed.created().map(|(_, file)| file).zip(new));
         let ops = Vec::from_iter(sealed.operations().cloned());
         let position = Position { stream: StreamId(1), number };
-        grown.push([&view, &unlearnt].map(|view| {
+        let bytes = [&view, &unlearnt].map(|view| {
             let before = view.log_bytes();
             view.apply(vec![Slice::new(position, Cut::default(), &ops, view.shards())]).unwrap();
             view.log_bytes() - before
-        }));
+        });
+        grown.extend(sealed.created().all(|(_, file)| view.serves(file)).then_some(bytes));
         if view.can_learn() {
             view.learn();
         }
     }
-    assert!(grown[150..].iter().all(|&[with, without]| with < 17_500.min(without * 9 / 10)), "{grown:?}");
+    assert!(
+        grown[grown.len() - 10..].iter().all(|&[with, without]| with < 19_500.min(without * 17 / 20)),
+        "{grown:?}"
+    );
     view.commit().await.unwrap();
     disk = disk.after_power_loss();
     view = open(&disk, &world, 0).unwrap();

@@ -22,6 +22,8 @@ These replace what the pages below say on the same subjects.
 
 | Page | About |
 |---|---|
+| [Keeping a change on one node](locality.md) | Why files that are born together share a shard, and a new one does not join its neighbours |
+| [What held up a change when a node froze](stalls-of-changes.md) | Five waits with a fixed limit, and what each cost |
 | [The time of a build](time-of-a-build.md) | What boxing and link-time optimisation cost and gain, and the small build |
 | [The time of CI](time-of-ci.md) | Which cores were idle, and what now runs side by side |
 | [Nodes drive claims, and a witness publishes](witnesses.md) | How nodes land a change, so that no fault takes it back |

@@ -12,8 +12,6 @@ pub fn runtime(threads: Option<usize>) -> io::Result<Runtime> {
         // Once threads share the table of open files, Linux stalls them all each time that it grows.
         rustix::io::fcntl_dupfd_cloexec(io::stderr(), 511).ok();
         runtime.worker_threads(threads);
-    } else {
-        ogv_server::work_in_rounds(&mut runtime);
     }
     runtime.enable_all().build()
 }

@@ -43,7 +43,7 @@ pub struct Config {
     pub is_new_disk: bool,
 }
 
-pub struct Node(Arc<Service>, Arc<Pace>);
+pub struct Node(Arc<Service>);
 
 impl Node {
     /// Starts the node's tasks, and returns before it has caught up.
@@ -104,7 +104,7 @@ impl Node {
             store.clone(),
             peers.clone(),
             (feeds.clone(), handed),
-            pace.clone(),
+            pace,
             clock.clone(),
             vitals.clone(),
             fork(),
@@ -189,7 +189,7 @@ impl Node {
         let manager =
             ViewManager { scheduler, views, feed, peers, disk, genesis, receipts, tuning, vitals, random };
         tokio::spawn(Arc::new(manager).run());
-        Ok(Arc::new(Node(service, pace)))
+        Ok(Arc::new(Node(service)))
     }
 
     pub fn layout(&self) -> Arc<SignedLayout> {
@@ -198,11 +198,6 @@ impl Node {
 
     pub fn status(&self) -> NodeStatus {
         self.0.status.own()
-    }
-
-    /// How long a busy thread may leave new work waiting for company. See [`ogv_net::Rounds`].
-    pub fn round(&self) -> std::time::Duration {
-        self.1.round()
     }
 
     /// The memory for work in hand.

@@ -60,14 +60,9 @@ async fn bench(url: Option<String>, args: ogv_bench::Args) -> Result<()> {
     Ok(())
 }
 
-fn main() -> Result<()> {
-    let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    ogv_server::work_in_rounds(&mut runtime);
-    runtime.enable_all().build()?.block_on(run(Cli::parse().command))
-}
-
-async fn run(command: Command) -> Result<()> {
-    match command {
+#[tokio::main]
+async fn main() -> Result<()> {
+    match Cli::parse().command {
         Command::Node { folder } => {
             match ogv_server::run_until_stopped(Config::load(&folder)?, async |_| Ok(())).await? {}
         }

@@ -37,22 +37,17 @@ const PERIOD: Duration = Duration::from_millis(250);
 
 pub struct Pace {
     nanos: AtomicU64,
-    round_nanos: AtomicU64,
 }
 
 impl Pace {
     pub fn start(peers: Arc<Peers>, vitals: Arc<Vitals>) -> Arc<Self> {
-        let pace = Arc::new(Self { nanos: AtomicU64::new(0), round_nanos: AtomicU64::new(0) });
+        let pace = Arc::new(Self { nanos: AtomicU64::new(0) });
         tokio::spawn(pace.clone().keep_adjusting(peers, vitals));
         pace
     }
 
     pub fn get(&self) -> Duration {
         Duration::from_nanos(self.nanos.load(Relaxed))
-    }
-
-    pub fn round(&self) -> Duration {
-        Duration::from_nanos(self.round_nanos.load(Relaxed))
     }
 
     async fn keep_adjusting(self: Arc<Self>, peers: Arc<Peers>, vitals: Arc<Vitals>) {
@@ -69,10 +64,6 @@ impl Pace {
             let far = topology.envoys.iter().filter(|_| layout.placement == Placement::Global);
             let nearest = far.filter_map(|&node| peers.round_trip(node)).min().unwrap_or_default();
             self.nanos.store(tick(links.1, nearest, load, rate).as_nanos() as u64, Relaxed);
-            // A write waits for about six rounds. A node with few writers has nobody to wait for.
-            let round = Duration::from_millis(1).min(nearest / 60);
-            let has_company = rate * round.as_secs_f64() >= 0.25;
-            self.round_nanos.store(if has_company { round.as_nanos() as u64 } else { 0 }, Relaxed);
             peers.set_spacing(LONGEST_SPACING.min(nearest / SPACING_SHARE).mul_f64(load));
             sleep(PERIOD).await;
             let now = counts();

@@ -7,22 +7,11 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::Result;
-use ogv_net::Rounds;
 pub(crate) use report::Report;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{Config, Server, node_named};
-
-/// How often the length of a round is taken from the node.
-const ROUNDS_REVIEW: Duration = Duration::from_millis(250);
-
-static ROUNDS: Rounds = Rounds::new();
-
-/// Has the runtime's threads work in rounds while the node that [runs](run_until_stopped) on it is busy.
-pub fn work_in_rounds(runtime: &mut tokio::runtime::Builder) {
-    ROUNDS.govern(runtime);
-}
 
 /// Raises the limit on open files, and makes a panic in the node end the process.
 fn prepare_process() {
@@ -67,13 +56,6 @@ pub async fn run_until_stopped(
     });
     let reporter = if config.local { Some(report::Reporter::new(&config.folder).await?) } else { None };
     let server = Server::start(config).await?;
-    let node = server.node.clone();
-    tokio::spawn(async move {
-        loop {
-            ROUNDS.set(node.round());
-            tokio::time::sleep(ROUNDS_REVIEW).await;
-        }
-    });
     let announce = async {
         server.serving().await;
         tracing::info!("serving");

@@ -92,6 +92,7 @@ These replace what the pages below say on the same subjects.
 |---|---|
 | [Driving a claim](driving-a-claim.md) | Landing a whole change in two calls |
 | [A line is the edit that first wrote it](a-line-and-its-writer.md) | What makes two lines the same line |
+| [A cheap conflict](a-cheap-conflict.md) | What a decision used to read, what it reads now, and what was not worth building |
 | [Moves between files and edits](moves-between-files.md) | Why a second count and not another guess, and how a branch came to decide by main's rules |
 | [Counting a decision's lines](counting-a-decisions-lines.md) | Why a keep is refused and not mended, and how seldom |
 | [Bringing a line back only once](reviving-lines.md) | Why two decisions cannot both restore one line |

@@ -232,6 +232,14 @@ def test_a_listing_fetches_sides_when_they_are_used_as_they_were_listed(cluster,
     assert (code_of(bob.conflict, ""), code_of(ada.conflict, whole.id)) == ("invalid", "not_found")
 
 
+def test_a_sample_has_no_more_conflicts_than_asked_and_none_that_is_too_young(ada, bob, path):
+    landed = rivals(ada, bob, path)
+    assert [conflict.id for conflict in bob.conflicts(path, sample=8)] == landed.conflicts
+    assert bob.conflicts(path, sample=0) == bob.conflicts(path, older_than=3600) == []
+    with pytest.raises(ValueError, match="older_than"):
+        bob.conflicts(path, older_than=-1)
+
+
 def test_many_files_are_read_checked_out_moved_tagged_and_compared(ada, here):
     names = [f"{here}/old/{number}" for number in range(3)]
     ada.land(*(ogv.create(name, f"{name[-1]}\nend") for name in names), message="Many")

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use ogv_core::{Result, error};
+use ogv_core::Result;
 use parking_lot::Mutex;
 
 pub trait Worker: Send + 'static {
@@ -19,18 +19,16 @@ pub struct Lane<W: Worker> {
     jobs: Vec<W::Job>,
     /// So many jobs are offered to another thread at a time.
     lot: usize,
-    shared: Arc<Shared<W>>,
+    /// Until the first are, and from then on.
+    own: Option<W>,
+    shared: Option<Arc<Shared<W>>>,
 }
 
 struct Shared<W: Worker> {
     /// The lots that nobody has begun, and whether a helper will come to them.
     waiting: Mutex<(VecDeque<Vec<W::Job>>, bool)>,
     /// Held while jobs run. After a failure, or at the end, no more do.
-    worker: Mutex<Result<W>>,
-}
-
-fn ended<T>() -> Result<T> {
-    Err(error!(Unavailable, "the work on these packs was broken off"))
+    worker: Mutex<Option<Result<W>>>,
 }
 
 fn run<W: Worker>(mut worker: W, jobs: Vec<W::Job>) -> Result<W> {
@@ -45,10 +43,10 @@ impl<W: Worker> Shared<W> {
     }
 
     /// Does all that waits, and leaves the worker locked.
-    fn drain(&self) -> parking_lot::MutexGuard<'_, Result<W>> {
+    fn drain(&self) -> parking_lot::MutexGuard<'_, Option<Result<W>>> {
         let mut worker = self.worker.lock();
         while let Some(jobs) = self.next() {
-            *worker = std::mem::replace(&mut *worker, ended()).and_then(|worker| run(worker, jobs));
+            *worker = worker.take().map(|worker| run(worker?, jobs));
         }
         worker
     }
@@ -57,8 +55,7 @@ impl<W: Worker> Shared<W> {
 impl<W: Worker> Lane<W> {
     /// It will have about so many `jobs`.
     pub fn new(worker: W, lot: usize, jobs: usize) -> Self {
-        let shared = Arc::new(Shared { waiting: Mutex::default(), worker: Mutex::new(Ok(worker)) });
-        Self { jobs: Vec::with_capacity(jobs.min(lot)), lot, shared }
+        Self { jobs: Vec::with_capacity(jobs.min(lot)), lot, own: Some(worker), shared: None }
     }
 
     pub fn push(&mut self, job: W::Job) {
@@ -66,33 +63,39 @@ impl<W: Worker> Lane<W> {
         if self.jobs.len() < self.lot {
             return;
         }
-        let mut waiting = self.shared.waiting.lock();
+        let shared = self.shared.get_or_insert_with(|| {
+            Arc::new(Shared { waiting: Mutex::default(), worker: Mutex::new(self.own.take().map(Ok)) })
+        });
+        let mut waiting = shared.waiting.lock();
         waiting.0.push_back(std::mem::replace(&mut self.jobs, Vec::with_capacity(self.lot)));
         if !std::mem::replace(&mut waiting.1, true) {
             drop(waiting);
-            let shared = self.shared.clone();
+            let shared = shared.clone();
             ogv_disk::aside(move || drop(shared.drain()));
         }
     }
 
     /// Gives the worker, once it has done every job.
     pub fn finish(mut self) -> Result<W> {
-        let worker = std::mem::replace(&mut *self.shared.drain(), ended());
-        run(worker?, std::mem::take(&mut self.jobs))
+        let worker = match self.shared.take() {
+            Some(shared) => shared.drain().take(),
+            None => self.own.take().map(Ok),
+        };
+        run(worker.expect("a lane has its worker until the end")?, std::mem::take(&mut self.jobs))
     }
 }
 
 /// No job runs after its batch has been given up.
 impl<W: Worker> Drop for Lane<W> {
     fn drop(&mut self) {
-        if Arc::strong_count(&self.shared) > 1 {
-            *self.shared.worker.lock() = ended();
-        }
+        self.shared.take().and_then(|shared| shared.worker.lock().take());
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use ogv_core::error;
+
     use super::*;
 
     impl Worker for Vec<u32> {

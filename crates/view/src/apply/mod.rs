@@ -16,6 +16,7 @@ use linking::{Linked, Linker, Linking};
 use ogv_core::branch::{Merge, Uncredited};
 use ogv_core::{ClaimKind, Edit, EditId, OpId, Patch, Result, Role, ShardSet, Step, TrackKind};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use crate::View;
 use crate::auth::Event;
@@ -53,7 +54,7 @@ struct Batch<'a> {
     pass: Pass,
     pack: Applied,
     index: Lane<Indexer>,
-    content: Vec<Lane<Linker>>,
+    content: SmallVec<[Lane<Linker>; CONTENT_LANES]>,
     /// The steps that this pack has had.
     steps: BTreeSet<(OpId, Step)>,
     touched: FxHashMap<FileIx, Touched>,

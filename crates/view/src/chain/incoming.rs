@@ -15,8 +15,10 @@ use crate::storage::{Compressor, FileIx, expanded_size, with_note};
 const DECODED_BYTES: u64 = 4096;
 /// What decoded edits take besides their text, about.
 const EDIT_BYTES: usize = 512;
-/// Enough for the patches of pending changes, and those that come between two rounds of materialising.
-const FRESH_BYTES: usize = 8 << 20;
+/// Fresh patches may take this part of the memory for caches, within these bounds, and as much again for older ones. It
+/// is enough for those of pending changes, and those that come between two rounds of materialising.
+const FRESH_SHARE: u64 = 128;
+const FRESH_BYTES: std::ops::RangeInclusive<u64> = 4 << 20..=32 << 20;
 const FRESH_PARTS: usize = 16;
 /// What [`with_note`] makes of no edits.
 const NO_EDITS: Bytes = Bytes::from_static(&[0, 0]);
@@ -85,12 +87,14 @@ impl Incoming {
     }
 }
 
-/// By file, track and offset.
-type Patches = FxHashMap<(FileIx, u8, u64), Box<Incoming>>;
+/// By file, track and offset, each with its weight.
+type Patches = FxHashMap<(FileIx, u8, u64), (Box<Incoming>, usize)>;
 
 /// The patches that were logged last, as they came. Nearly every one is reduced within a moment.
-#[derive(Default)]
-pub(super) struct Fresh([Mutex<Part>; FRESH_PARTS]);
+pub(super) struct Fresh {
+    parts: [Mutex<Part>; FRESH_PARTS],
+    part_bytes: usize,
+}
 
 #[derive(Default)]
 struct Part {
@@ -101,21 +105,31 @@ struct Part {
 }
 
 impl Fresh {
-    pub fn keep(&self, id: TrackId, offset: u64, patch: Box<Incoming>) {
-        let (mut part, mut dropped) = (self.0[id.ix as usize % FRESH_PARTS].lock(), None);
-        if part.bytes > FRESH_BYTES / FRESH_PARTS {
+    pub fn new(cache_bytes: u64) -> Self {
+        let bytes = (cache_bytes / FRESH_SHARE).clamp(*FRESH_BYTES.start(), *FRESH_BYTES.end());
+        Self { parts: Default::default(), part_bytes: bytes as usize / FRESH_PARTS }
+    }
+
+    pub fn keep(&self, id: TrackId, offset: u64, mut patch: Box<Incoming>) {
+        let mut weight = patch.weight();
+        if patch.edits.is_some() {
+            weight -= std::mem::take(&mut patch.sent).len();
+        }
+        let (mut part, mut dropped) = (self.parts[id.ix as usize % FRESH_PARTS].lock(), None);
+        if part.bytes > self.part_bytes {
             let older = std::mem::take(&mut part.newer);
             dropped = Some(std::mem::replace(&mut *part, Part { older, ..Part::default() }));
         }
-        part.bytes += patch.weight();
-        part.newer.insert((id.ix, id.kind as u8, offset), patch);
+        part.bytes += weight;
+        part.newer.insert((id.ix, id.kind as u8, offset), (patch, weight));
         drop((part, dropped));
     }
 
     pub fn take(&self, id: TrackId, offset: u64) -> Option<Box<Incoming>> {
-        let (mut part, key) = (self.0[id.ix as usize % FRESH_PARTS].lock(), (id.ix, id.kind as u8, offset));
-        let found = part.newer.remove(&key).inspect(|patch| part.bytes -= patch.weight());
-        found.or_else(|| part.older.remove(&key))
+        let (mut part, key) =
+            (self.parts[id.ix as usize % FRESH_PARTS].lock(), (id.ix, id.kind as u8, offset));
+        let found = part.newer.remove(&key).inspect(|(_, weight)| part.bytes -= weight);
+        found.or_else(|| part.older.remove(&key)).map(|(patch, _)| patch)
     }
 }
 

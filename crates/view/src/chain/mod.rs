@@ -81,7 +81,7 @@ impl Chains {
         checkpoint_patches: u32,
         cache_bytes: u64,
     ) -> Self {
-        let (fresh, checkpoint_bytes, reduced_patches) = Default::default();
+        let (fresh, (checkpoint_bytes, reduced_patches)) = (Fresh::new(cache_bytes), Default::default());
         let recalled = archive::new_recalled(cache_bytes / RECALLED_SHARE);
         let recent = RecentOperations::new(&receipts, cache_bytes / RECENT_SHARE);
         Self {

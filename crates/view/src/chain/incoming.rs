@@ -21,7 +21,7 @@ const FRESH_SHARE: u64 = 128;
 const FRESH_BYTES: std::ops::RangeInclusive<u64> = 4 << 20..=32 << 20;
 const FRESH_PARTS: usize = 16;
 /// What [`with_note`] makes of no edits.
-const NO_EDITS: Bytes = Bytes::from_static(&[0, 0]);
+pub(super) const NO_EDITS: Bytes = Bytes::from_static(&[0, 0]);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Incoming {

@@ -107,10 +107,9 @@ impl Chains {
                 }
                 _ => attempted_at,
             };
-            let (head, locate) =
-                (record::link_head(storage, chain.tail, pack), |op| recent.find(id, &[op]).filter(is_kept));
-            let head = record::append_patch(head, storage, id, (patch, attempted_at.filter(is_kept)), locate);
-            storage.logs.append(id.space(), &[&head, edits])
+            let head = (record::link_head(storage, chain.tail, pack), chain.tail);
+            let locate = |op| recent.find(id, &[op]).filter(is_kept);
+            record::log_patch(storage, id, head, (patch, edits), attempted_at.filter(is_kept), locate)
         });
         chain.tick = pack.tick;
         let Patch { op, ref role, .. } = patch.head;
@@ -130,8 +129,7 @@ impl Chains {
     /// Logs a staged patch, in no chain, and gives its offset.
     pub fn park(&self, id: TrackId, patch: &mut Incoming) -> u64 {
         patch.log(&self.storage.compressor, |patch, edits| {
-            let head = record::append_patch(Vec::new(), &self.storage, id, (patch, None), |_| None);
-            self.storage.logs.append(id.space(), &[&head, edits])
+            record::log_patch(&self.storage, id, Default::default(), (patch, edits), None, |_| None)
         })
     }
 

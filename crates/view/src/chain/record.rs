@@ -6,8 +6,10 @@ use ogv_core::{
 };
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::TrackId;
+use super::incoming::NO_EDITS;
 use crate::storage::{Compressor, ShortPosition, Storage, take};
 use crate::timeline::{Applied, Tick};
 
@@ -33,10 +35,10 @@ enum Named {
     /// The one that created the file.
     Creator,
     Id(OpId),
-    /// That of the link at this offset of the track's log.
-    At(u64),
+    /// That of a link of the track's log, which is so far before the one that this record's link follows.
+    At(i64),
     /// The attempt that came with that one.
-    AttemptAt(u64),
+    AttemptAt(i64),
 }
 
 /// A [`Role`], without what the rest of its record says.
@@ -46,8 +48,6 @@ enum ShortRole {
     FirstClaim,
     /// A change that replaces none, with this attempt.
     Attempted(Named),
-    /// With the one operation whose edits it names, and their indexes.
-    Step(Step, Named, Vec<u32>),
     Other(Role),
 }
 
@@ -65,10 +65,12 @@ enum Body {
         stamp: u64,
         format: Format,
         role: ShortRole,
-        parents: Vec<Named>,
+        parents: SmallVec<[Named; 4]>,
     },
     /// A staged patch was logged when it came, at this offset.
     Parked(u64),
+    /// A step of a claim, with the one operation whose edits it names, and their indexes.
+    Step { claim: Named, step: Step, of: Named, indexes: SmallVec<[u32; 2]> },
 }
 
 /// One step of a track's chain.
@@ -96,18 +98,27 @@ pub(super) fn append_parked(out: Vec<u8>, offset: u64) -> Vec<u8> {
     codec::append(&Body::Parked(offset), out)
 }
 
-/// Appends all of `patch` but its edits. `locate` may know where the track has a link of an operation. The log has the
-/// ids of its change and attempt already if it is given `attempted_at`, the offset of a link with both.
-pub(super) fn append_patch(
-    out: Vec<u8>,
+/// Logs `patch` with its compressed `edits` after `head`, which is that of a link that follows the one at `previous`, or
+/// else empty. `locate` may know where the track has a link of an operation. The log has the ids of its change and
+/// attempt already if it is given `attempted_at`, the offset of a link with both.
+pub(super) fn log_patch(
     storage: &Storage,
     id: TrackId,
-    (patch, attempted_at): (&Patch, Option<u64>),
+    (head, previous): (Vec<u8>, u64),
+    (patch, edits): (&Patch, &[u8]),
+    attempted_at: Option<u64>,
     locate: impl Fn(OpId) -> Option<u64>,
-) -> Vec<u8> {
+) -> u64 {
+    let log = |body: &Body, edits| storage.logs.append(id.space(), &[&codec::append(body, head), edits]);
+    let back = |offset: u64| previous.wrapping_sub(offset).cast_signed();
     let name = |&op: &OpId| {
-        if op == id.file.0.op { Named::Creator } else { locate(op).map_or(Named::Id(op), Named::At) }
+        if op == id.file.0.op {
+            Named::Creator
+        } else {
+            locate(op).map(back).map_or(Named::Id(op), Named::At)
+        }
     };
+    let attempted_at = attempted_at.map(back);
     let change = |op: &OpId| attempted_at.filter(|_| *op != id.file.0.op).map_or_else(|| name(op), Named::At);
     let role = match &patch.role {
         Role::Edits => ShortRole::Edits,
@@ -115,11 +126,13 @@ pub(super) fn append_patch(
         Role::Attempted(age, attempt) if *age == (Age { stamp: patch.stamp, first: patch.op }) => {
             ShortRole::Attempted(attempted_at.map_or(Named::Id(*attempt), Named::AttemptAt))
         }
-        Role::Step(step, edits)
-            if !edits.is_empty()
-                && edits.iter().all(|(track, edit)| (*track, edit.op) == (id.kind, edits[0].1.op)) =>
+        &Role::Step(step, ref named)
+            if !named.is_empty()
+                && named.iter().all(|(track, edit)| (*track, edit.op) == (id.kind, named[0].1.op)) =>
         {
-            ShortRole::Step(*step, change(&edits[0].1.op), edits.iter().map(|(_, edit)| edit.index).collect())
+            let claim = attempted_at.map_or_else(|| name(&patch.op), Named::AttemptAt);
+            let indexes = named.iter().map(|(_, edit)| edit.index).collect();
+            return log(&Body::Step { claim, step, of: change(&named[0].1.op), indexes }, &[]);
         }
         other => ShortRole::Other(other.clone()),
     };
@@ -135,7 +148,7 @@ pub(super) fn append_patch(
         role,
         parents: patch.parents.iter().map(name).collect(),
     };
-    codec::append(&body, out)
+    log(&body, edits)
 }
 
 /// Decodes the patches of one track, and remembers the operations of the links that it has seen.
@@ -154,25 +167,27 @@ impl<'a> Decoder<'a> {
     /// A patch's record, and what follows that.
     fn body(&self, bytes: &Bytes) -> Result<(Body, Bytes)> {
         match take(bytes)? {
-            (Body::Parked(offset), _) => self.body(&self.storage.logs.read(self.id.space(), offset)?),
+            (Body::Parked(offset), _) => self.body(&self.storage.logs.read_long(self.id.space(), offset)?),
             (body, edits) => Ok((body, bytes.slice_ref(edits))),
         }
     }
 
-    fn resolve(&mut self, named: Named) -> Result<OpId> {
+    /// `link` is the one whose record has `named`.
+    fn resolve(&mut self, link: &Link, named: Named) -> Result<OpId> {
+        let offset = |back: i64| link.previous.wrapping_sub(back.cast_unsigned());
         match named {
             Named::Creator => Ok(self.id.file.0.op),
             Named::Id(op) => Ok(op),
-            Named::At(offset) => match self.known.get(&offset) {
+            Named::At(back) => match self.known.get(&offset(back)) {
                 Some(&op) => Ok(op),
-                None => self.op(&read_link(self.storage, self.id, offset)?),
+                None => self.op(&read_link(self.storage, self.id, offset(back))?),
             },
-            Named::AttemptAt(offset) => {
-                if !self.attempts.contains_key(&offset) {
-                    self.op(&read_link(self.storage, self.id, offset)?)?;
+            Named::AttemptAt(back) => {
+                if !self.attempts.contains_key(&offset(back)) {
+                    self.op(&read_link(self.storage, self.id, offset(back))?)?;
                 }
                 self.attempts
-                    .get(&offset)
+                    .get(&offset(back))
                     .copied()
                     .ok_or_else(|| error!(Corrupt, "a link in the view names no attempt"))
             }
@@ -181,31 +196,27 @@ impl<'a> Decoder<'a> {
 
     /// The link's operation, if that has edits in it or lists some.
     pub fn editor(&mut self, link: &Link) -> Result<Option<OpId>> {
-        match self.body(&link.body)? {
-            (
-                Body::Patch {
-                    role: ShortRole::Step(..) | ShortRole::Other(Role::Step(..) | Role::Hold(_)),
-                    ..
-                },
-                _,
-            ) => Ok(None),
+        match self.body(&link.body)?.0 {
+            Body::Step { .. }
+            | Body::Patch { role: ShortRole::Other(Role::Step(..) | Role::Hold(_)), .. } => Ok(None),
             _ => self.op(link).map(Some),
         }
     }
 
     fn op(&mut self, link: &Link) -> Result<OpId> {
-        let (Body::Patch { op, role, .. }, _) = self.body(&link.body)? else {
-            unreachable!("parked ones are followed")
-        };
-        self.learn(link, op, &role)
+        match self.body(&link.body)?.0 {
+            Body::Patch { op, role, .. } => self.learn(link, op, &role),
+            Body::Step { claim, .. } => self.resolve(link, claim),
+            Body::Parked(_) => unreachable!("parked ones are followed"),
+        }
     }
 
     /// Remembers the operations of a link, and gives its own.
     fn learn(&mut self, link: &Link, op: Named, role: &ShortRole) -> Result<OpId> {
-        let op = self.resolve(op)?;
+        let op = self.resolve(link, op)?;
         self.known.insert(link.offset, op);
         let attempt = match *role {
-            ShortRole::Attempted(attempt) => self.resolve(attempt)?,
+            ShortRole::Attempted(attempt) => self.resolve(link, attempt)?,
             ShortRole::Other(Role::Attempted(_, attempt)) => attempt,
             _ => return Ok(op),
         };
@@ -215,22 +226,22 @@ impl<'a> Decoder<'a> {
 
     /// The patch without its edits, and those as they are logged.
     pub fn head(&mut self, link: &Link) -> Result<(Patch, Bytes)> {
-        let (Body::Patch { op, author, vouched, stamp, format, role, parents }, edits) =
-            self.body(&link.body)?
-        else {
-            unreachable!("parked ones are followed")
+        let (body, edits) = self.body(&link.body)?;
+        let Body::Patch { op, author, vouched, stamp, format, role, parents } = body else {
+            let Body::Step { claim, step, of, indexes } = body else {
+                unreachable!("parked ones are followed")
+            };
+            let (claim, op) = (self.resolve(link, claim)?, self.resolve(link, of)?);
+            let named = indexes.into_iter().map(|index| (self.id.kind, EditId { op, index }));
+            return Ok((Patch::step(claim, step, named.collect()), NO_EDITS));
         };
         let (op, author) = (self.learn(link, op, &role)?, self.storage.authors.id(author)?);
-        let parents = parents.into_iter().map(|parent| self.resolve(parent)).collect::<Result<_>>()?;
+        let parents = parents.into_iter().map(|parent| self.resolve(link, parent)).collect::<Result<_>>()?;
         let role = match role {
             ShortRole::Edits => Role::Edits,
             ShortRole::FirstClaim => Role::Claim(Age { stamp, first: op }),
             ShortRole::Attempted(attempt) => {
-                Role::Attempted(Age { stamp, first: op }, self.resolve(attempt)?)
-            }
-            ShortRole::Step(step, op, own) => {
-                let op = self.resolve(op)?;
-                Role::Step(step, own.into_iter().map(|index| (self.id.kind, EditId { op, index })).collect())
+                Role::Attempted(Age { stamp, first: op }, self.resolve(link, attempt)?)
             }
             ShortRole::Other(role) => role,
         };

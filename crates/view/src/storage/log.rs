@@ -21,6 +21,7 @@ const LARGEST_EXTENT: u64 = 64 << 10;
 const PAGE: u64 = 4096;
 /// Most records are shorter, and take one read.
 const FIRST_READ: u64 = 1024;
+const FIRST_LONG_READ: u64 = 3072;
 const CHECKSUM: usize = 4;
 /// A log's buffer keeps this much room after it is written out.
 const KEPT_BUFFER: usize = 32 << 10;
@@ -159,7 +160,17 @@ impl Logs {
     }
 
     pub fn read(&self, space: Space, offset: u64) -> Result<Bytes> {
-        let mut bytes = self.read_up_to(space, offset, FIRST_READ, Vec::new())?;
+        self.read_within(space, offset, FIRST_READ)
+    }
+
+    /// The same for a record that may well have a whole file.
+    pub fn read_long(&self, space: Space, offset: u64) -> Result<Bytes> {
+        self.read_within(space, offset, FIRST_LONG_READ)
+    }
+
+    /// It takes a second read if it has more than so many bytes.
+    fn read_within(&self, space: Space, offset: u64, first: u64) -> Result<Bytes> {
+        let mut bytes = self.read_up_to(space, offset, first, Vec::new())?;
         let mut rest = &bytes[..];
         let length = varint::take(&mut rest).unwrap_or(0).min(u32::MAX.into()) as usize;
         let body = bytes.len() - rest.len()..bytes.len() - rest.len() + length;

@@ -177,3 +177,46 @@ impl Parcel {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use ogv_core::{Body, Edit, Entry, Mode, OpId, Operation, SecretKey, StreamId};
+
+    use super::*;
+
+    fn pack() -> Arc<Pack> {
+        let create = |number: u8| {
+            let entry = Entry { path: format!("file-{number}").as_str().into(), mode: Mode::File };
+            let content =
+                Some(ogv_core::Piece::Text("a line\n".repeat(100 * usize::from(number) + 1).into()));
+            let body = Body::Edits(vec![Edit::Create { entry, content, terms: Default::default() }]);
+            let op = Operation::new(OpId([1; 32]), OpId([2; 32]), number.into(), body, &[]);
+            op.sign(&SecretKey::from_seed([3; 32])).unwrap().bytes
+        };
+        let position = Position { stream: StreamId(7), number: 1 };
+        Arc::new(Pack {
+            position,
+            rests_on: Cut::default(),
+            ops: (0..12).map(create).collect(),
+            time: Some(5),
+        })
+    }
+
+    #[test]
+    fn a_view_gets_the_same_pieces_whether_they_were_kept_for_it_encoded_at_once_or_encoded_later() {
+        let (pack, half) = (pack(), ShardSet::from_iter(Shard::all().step_by(2)));
+        let plain = Parcel::cut(&pack, ShardSet::ALL).unwrap();
+        let pieces = |parcel: &Parcel, shards| codec::encode(&parcel.slice(shards).unwrap());
+        assert_ne!(pieces(&plain, half), pieces(&plain, ShardSet::ALL));
+        for (own, is_wanted) in [(ShardSet::ALL, false), (half, false), (half, true)] {
+            let ops = places::decode(&pack, &[]).unwrap();
+            let news = Parcel::of_news(pack.clone(), Bytes::new(), ops, own, is_wanted);
+            assert_eq!(news.audiences(), plain.audiences());
+            for shards in [ShardSet::ALL, half, half, ShardSet::ALL] {
+                assert_eq!(pieces(&news, shards), pieces(&plain, shards));
+            }
+            assert_eq!(codec::encode(&news), codec::encode(&plain));
+            assert_eq!(codec::encode(&news.narrow(half)), codec::encode(&Parcel::cut(&pack, half).unwrap()));
+        }
+    }
+}

@@ -16,6 +16,12 @@ kept up to date, so their figures belong to the commits that they name, and a la
 | [Version 0.2 on separate machines](whole-changes-at-scale.md) | Why it carries a quarter of the load that 0.1 did, and what to try |
 | [What the fixes of 0.3.0 cost](what-the-fixes-cost.md) | Both releases in turn, on one machine |
 
+## Version 0.6
+
+| Page | About |
+|---|---|
+| [Applying in lanes, and decoding once](applying-in-lanes.md) | The serial limit of a view, and why it still keeps its own text |
+
 ## Version 0.4
 
 These replace what the pages below say on the same subjects.

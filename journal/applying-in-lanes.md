@@ -18,6 +18,9 @@ At such rates a pack has one or two operations and the processor's caches are co
 | Lanes | What only the applying thread can do | 10.2% | 3.8% |
 | Lanes, with no helper | All of applying | 10.2% | 10.3% |
 
+In the counted budgets, three nodes now allocate 261 times for an edit and 1,327 for a change, against budgets of 434 and 2,130, which had 15% to spare. Work on admission has a share in that.
+The gain of helpers in elapsed time was not measured, as no cores were free.
+
 ## The serial limit
 
 | Design | Share of applying that stays in order | Why, or why not |

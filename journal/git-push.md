@@ -32,6 +32,8 @@ So the work is signed, and the key's paths are checked, before the close.
 The random test then found the other order at its eleventh seed: the entry waits on a branch, and its amended commit lands first. So a push that adds to a list also looks at its key's open branches.
 That costs the nodes a look at every open branch, which no other push does. The first version paid it in every push, to tell Git which names exist. Now it asks only about the clone's own names.
 
+A push that had no answer can also arrive after a later one from another clone. Nodes already refuse late work that would displace anything, but an entry displaces nothing. So they refuse a late push beside any newer one.
+
 **Git is told the true tip,** from the label, and not the clone's tracking reference. With that, Git says "up to date" of a branch that another clone has replaced. And it is told none if the last work is another's, or Git would refuse the very rebase that the hint asks for.
 
 ## The time of a push
@@ -48,7 +50,8 @@ By `benches/git-push.py`, with 150,000 files and 1,000 open branches. These are 
 | Git's own push, to a local disk | 134 | |
 
 The aim was three times a land, and a push to main takes 0.7 and 2.1 times. It is six times a land that names its file, which waits for one round trip between regions.
-A push to main waits for about five, and two of those ask every group what it has. Its floor is two, if it were a claim on main that is withdrawn when stale. That would need a second way to follow an old base, so we kept the branch.
+A trace shows that a push to main waits for eight: it asks every group what it has, saves the work, asks again, saves the merge's parts, and then waits four for the claim and its gate.
+As a claim on main that is withdrawn when stale, it would need about three. That takes a second way to follow an old base, so we kept the branch. Where a land's scan is quicker than here, the aim is missed between regions.
 
 ## Branches in the mirror
 

@@ -23,6 +23,9 @@ use crate::{
     Body, Cut, Driver, Edit, EditId, Entry, FileId, Hash, OpId, Operation, PublicKey, RepoPath, Result, Span,
 };
 
+/// On each work of a push from Git, the id of its tip. Such work stands for all that its author has on the branch.
+pub const PUSH_LABEL: &str = "git.pushed";
+
 /// Something that is done under a branch's name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Branch<R = EditId, T = Bytes> {

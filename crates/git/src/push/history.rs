@@ -7,9 +7,9 @@ use futures::future::try_join_all;
 use gix::ObjectId;
 use ogv_client::Client;
 use ogv_core::api::{LogFilter, Summary};
+use ogv_core::branch::PUSH_LABEL;
 use ogv_core::{Code, Result, Token, fail};
 
-use super::PUSHED;
 use super::local::Local;
 use crate::export::trailers::{self, OWN_EMAIL};
 use crate::record::token_of;
@@ -145,7 +145,7 @@ async fn classify(now: &Client, local: &Local, id: ObjectId) -> Result<Vec<(Obje
     }
     let ask = async |commit: Commit| {
         let (id, hex) = (commit.id, commit.id.to_string());
-        let labels = [(PUSHED.into(), hex.clone())].into();
+        let labels = [(PUSH_LABEL.into(), hex.clone())].into();
         let pages = now.log_pages(LogFilter { on_branches: true, labels, ..LogFilter::default() }, None);
         match futures::join!(token_of(now, &hex), pages.map_ok(|page| page.items).try_concat()) {
             (Ok((_, token)), _) => Ok((id, Kind::Base(Base { commit, token, branch: None }))),

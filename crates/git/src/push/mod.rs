@@ -20,7 +20,7 @@ use std::sync::Arc;
 
 use gix::ObjectId;
 use ogv_client::{BranchAt, BranchFile, Client, MAIN};
-use ogv_core::branch::{Act, Branch, check_name, hash_of_state, incomplete};
+use ogv_core::branch::{Act, Branch, PUSH_LABEL, check_name, hash_of_state, incomplete};
 use ogv_core::{Body, Error, OpId, RepoPath, Result, Signed};
 use ogv_edit::Sealed;
 
@@ -29,8 +29,7 @@ pub use self::local::Local;
 use self::local::References;
 use crate::export::trailers::FOR_MAIN;
 
-/// On each work of a push: its tip, and the name of its branch.
-const PUSHED: &str = "git.pushed";
+/// On each work of a push, the name of its branch.
 const BRANCH: &str = "git.branch";
 
 /// One reference to update.
@@ -98,7 +97,7 @@ async fn is_own(client: &Client, grant: OpId) -> Result<bool> {
 
 /// The tip that a work is a push of, if the client's key has made it.
 async fn own_tip(client: &Client, work: &Signed) -> Result<Option<ObjectId>> {
-    Ok(match work.op.labels.get(PUSHED).and_then(|it| it.parse().ok()) {
+    Ok(match work.op.labels.get(PUSH_LABEL).and_then(|it| it.parse().ok()) {
         Some(tip) if is_own(client, work.op.author).await? => Some(tip),
         _ => None,
     })
@@ -229,7 +228,7 @@ impl<'a> Pusher<'a> {
         if !is_there {
             let changes = changes::between(&then, self.local, &history.base, tree).await?;
             let mut labels = self.labels.clone();
-            labels.extend([(PUSHED.into(), tip.to_string()), (BRANCH.into(), name.clone())]);
+            labels.extend([(PUSH_LABEL.into(), tip.to_string()), (BRANCH.into(), name.clone())]);
             let (signer, changes) = (client.with_labels(labels), (changes.files, changes.directories));
             work = signer.sign_from_base(&at, push.from, &then, changes, &message).await?;
         }

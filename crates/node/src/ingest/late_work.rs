@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use ogv_core::api::{BranchReading, OpenBranch};
-use ogv_core::branch::{Branch, namesake};
+use ogv_core::branch::{Branch, PUSH_LABEL, namesake};
 use ogv_core::{OpId, Result, Signed, fail};
-use ogv_edit::branch::is_late;
+use ogv_edit::branch::{is_late, is_newer};
 
 use crate::feed::{Feeds, Wait};
 use crate::ingest::OwnClients;
@@ -87,6 +87,11 @@ pub async fn check_opening(
                     Invalid, "nothing is saved, as someone has decided or undone the same edit of the branch {name} since this was made";
                     "look at the branch, then try again"
                 );
+            }
+            // The two may have the same commits, and a list would take the entries of both.
+            let is_push = |it: &Signed| it.op.labels.contains_key(PUSH_LABEL);
+            if is_late && is_push(signed) && works.iter().any(|it| is_push(it) && is_newer(it, signed)) {
+                fail!(Invalid, "nothing is saved, as the branch {name} has had a later push"; "push again");
             }
             if is_late {
                 ogv_lay::refuse_displacing(&under, name, &now, &change).await?;

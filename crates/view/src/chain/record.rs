@@ -65,7 +65,7 @@ enum Body {
         stamp: u64,
         format: Format,
         role: ShortRole,
-        parents: SmallVec<[Named; 4]>,
+        parents: SmallVec<[Named; 3]>,
     },
     /// A staged patch was logged when it came, at this offset.
     Parked(u64),

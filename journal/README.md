@@ -21,6 +21,7 @@ kept up to date, so their figures belong to the commits that they name, and a la
 | Page | About |
 |---|---|
 | [Applying in lanes, and decoding once](applying-in-lanes.md) | The serial limit of a view, and why it still keeps its own text |
+| [From a client's frame to a saved pack](the-nodes-plain-path.md) | Signatures, a lone edit's short way, the tick, and why threads do not work in rounds |
 
 ## Version 0.4
 

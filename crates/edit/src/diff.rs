@@ -18,29 +18,37 @@ pub struct Change {
 /// These decide who wrote a line, so they are found as `git blame` finds them.
 pub fn diff_lines(before: &[u8], after: &[u8]) -> Vec<Change> {
     let (head, tail) = common_ends(before, after);
-    let (mut lines, mut known) = (Vec::new(), FxHashMap::default());
-    let middles = [before, after].map(|text| {
-        let token = |line| *known.entry(line).or_insert_with(|| numbered(&mut lines, line));
-        Vec::from_iter(split_lines(&text[head..text.len() - tail]).map(token))
-    });
-    // Of a line in a common end, it matters only whether a changed stretch has it too. Its length mostly tells.
-    let lengths = lines.iter().fold(0u128, |all, line| all | 1 << (line.len() % 128));
-    let [head, tail] = [&before[..head], &before[before.len() - tail..]].map(|end| {
-        let token =
-            |line: &'_ [u8]| (lengths >> (line.len() % 128) & 1 == 1).then(|| known.get(line))?.copied();
-        Vec::from_iter(split_lines(end).map(|line| token(line).unwrap_or_else(|| numbered(&mut lines, line))))
-    });
-    let [before, after] = middles.map(|middle| [&head[..], &middle, &tail].concat());
+    let ends = [&before[..head], &before[before.len() - tail..]];
+    let middles = [before, after].map(|text| &text[head..text.len() - tail]);
+    let [[above, below], sizes] = [ends, middles].map(|texts| texts.map(|it| count_lines(it) as usize));
+    // The line of each token. Each line of the common ends has a place, and those of the middles follow.
+    let mut lines: Vec<&[u8]> = Vec::with_capacity(above + below + sizes[0] + sizes[1]);
+    lines.resize(above + below, b"");
+    let mut known = FxHashMap::with_capacity_and_hasher(sizes[0].max(sizes[1]), Default::default());
+    let [mut before, mut after] = sizes.map(|size| vec![Token(0); above + size + below]);
+    for (tokens, middle) in [&mut before, &mut after].into_iter().zip(middles) {
+        for (token, line) in tokens[above..].iter_mut().zip(split_lines(middle)) {
+            *token = *known.entry(line).or_insert_with(|| {
+                lines.push(line);
+                Token(lines.len() as u32 - 1)
+            });
+        }
+    }
+    // Of a line in a common end, it matters only whether a middle has it too. Its length mostly tells.
+    let lengths = lines[above + below..].iter().fold(0u128, |all, line| all | 1 << (line.len() % 128));
+    for (number, line) in ends.into_iter().flat_map(split_lines).enumerate() {
+        // They descend, so that the diff's table of counts need not grow again and again.
+        let own = above + below - 1 - number;
+        lines[own] = line;
+        let same = (lengths >> (line.len() % 128) & 1 == 1).then(|| known.get(line)).flatten();
+        let (token, is_below) = (same.copied().unwrap_or(Token(own as u32)), usize::from(number >= above));
+        (before[number + is_below * sizes[0]], after[number + is_below * sizes[1]]) = (token, token);
+    }
     let mut diff = Diff::default();
     diff.compute_with(Algorithm::Myers, &before, &after, lines.len() as u32);
     let indent = |Token(line)| IndentLevel::for_ascii_line(lines[line as usize].iter().copied(), 8);
     diff.postprocess_with(&before, &after, IndentHeuristic::new(indent));
     changes(&diff)
-}
-
-fn numbered<'a>(lines: &mut Vec<&'a [u8]>, line: &'a [u8]) -> Token {
-    lines.push(line);
-    Token(lines.len() as u32 - 1)
 }
 
 /// The bytes of the lines that both texts start with, and of those that the rest of both ends with.

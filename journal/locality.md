@@ -17,6 +17,13 @@ and a client had to look up nearly every path.
 
 That trial also aimed every new file at its project's shard, which the product does not. Shards are in no operation and no digest, so there is no new level. Views are rebuilt.
 
+As built, on 12 nodes at 150 a second and 10,000 files, these are the calls for each operation in one run of 20 s. The later build has other work too, and the machine was too busy to time either.
+
+| | Clients' reads, without read-backs | Look-ups | Reads between nodes | Trials between nodes |
+|---|---|---|---|---|
+| `peak` | 1.87 to 1.11 | 0.21 to 0.06 | 0.23 to 0.05 | 0.15 to 0.03 |
+| `fleet` | 1.15 to 1.07 | 0.08 to under 0.02 | 1.44 to 0.38 | 0.13 to 0.03 |
+
 ## Where should a new file go?
 
 `benches/shards-by-birth.py` replays a project's history, and judges its last 4,000 commits. Each cell has the nodes, of 8, for a change to several files, and then the busiest node over the mean, as dealt and once whole shards are balanced.
@@ -38,4 +45,4 @@ We chose for large trees, as only those need many nodes. An import of a whole tr
 
 Aiming a part takes 256 hashes of its edits without their text. A region of one node makes no guess, and does nothing else differently.
 
-A test whose files come from one operation now has them on one node. The simulator makes its first files apart.
+A test whose files come from one operation now has them on one node. The simulator, the checks and the scripts with several nodes in a region make their first files apart.

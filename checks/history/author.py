@@ -58,11 +58,14 @@ class Author:
         with contextlib.suppress(ogv.Error):
             self.repo.land(ogv.create(".ogvrules", RULES), message="Keep every entry")
         for era in self.shop.eras:
-            self.era, mark = era, next(self._marks)
-            files = {f"{self.era}/{name}": self._new(mark, part, 6) for part, name in enumerate(FILES)}
-            edits = [ogv.create(path, text_for(path, lines, True)) for path, lines in files.items()]
-            edits.append(ogv.create(f"{self.era}/{COUNTER}", "0\n"))
-            self._land(mark, edits, kind="found", adds=list(files.values()))
+            self.era = era
+            # Files that are created together would share a node.
+            for part, name in enumerate(FILES):
+                mark, path = next(self._marks), f"{era}/{name}"
+                lines = self._new(mark, part, 6)
+                edits = [ogv.create(path, text_for(path, lines, True))]
+                edits += [ogv.create(f"{era}/{COUNTER}", "0\n")] if part == 0 else []
+                self._land(mark, edits, kind="found", adds=[lines])
         self.shop.landed.clear()
         self.shop.began = time.monotonic()
 

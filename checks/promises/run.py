@@ -71,8 +71,10 @@ class Run:
             list(pool.map(grant, [*names, "judge", "load", "owner", "outsider"]))
         admin.revoke("outsider")
         self.paths = [f"load/{n}" for n in range(round(o.rate * load.PERIOD))]
-        files = [ogv.create(path, "0\n") for path in self.paths]
-        admin.land(ogv.create(".ogvrules", "*.list=all\n"), *files, message="load")
+        admin.land(ogv.create(".ogvrules", "*.list=all\n"), message="load")
+        # Files that are created together would share a node.
+        with ThreadPoolExecutor(32) as pool:
+            list(pool.map(lambda path: admin.land(ogv.create(path, "0\n"), message="load"), self.paths))
 
     def start_load(self) -> threading.Thread:
         writers = [self.hire("load", n) for n in range(9)]

@@ -6,7 +6,7 @@ for ever. Right: once its seats have run together, changes land without them. `C
 from storelab import *
 
 c = Cluster(2)
-c.client("ada", "east-2").land(*(ogv.create(it, "old\n") for it in "abcde"), message="Start")
+create_apart(c.client("ada", "east-2"), {it: "old\n" for it in "abcde"})
 let_seats_meet()
 c.kill("north-2")
 retired = execute("cluster", "retire", c.dir, "--group", "1", "--timeout", "60")

@@ -8,7 +8,7 @@ small_disk(cluster, "west-1")
 cluster.start(*cluster.names)
 cluster.wait_ready() or unset("the cluster did not start")
 ada, bob = cluster.client("ada"), Http(cluster, "bob", "west-1")
-start = ada.land(*(ogv.create(path, "old\n") for path in paths), message="start").token
+start = create_apart(ada, {path: "old\n" for path in paths})
 time.sleep(3)
 posts = [bob.draft(change=[{"path": path, "at": start, "text": "bob\n"}]) for path in paths]
 grow_beside_a_full_disk(cluster)

@@ -3,7 +3,7 @@
 from storelab import *
 
 c = Cluster(each=6, regions=("east",), proxied=True)
-c.client("ada", "east-2").land(*(ogv.create(f"f{n}", "needle\n") for n in range(100)), message="start")
+create_apart(c.client("ada", "east-2"), {f"f{n}": "needle\n" for n in range(100)})
 ada = Http(c, "ada", "east-1")
 errors = lambda: [
     it["error"] for it in (ada("search", pattern="needle"), ada("log"), ada("conflicts")) if "error" in it

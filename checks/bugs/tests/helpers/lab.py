@@ -16,6 +16,7 @@ import tempfile
 import time
 import traceback
 import warnings
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import ogv
@@ -201,6 +202,13 @@ def call_disks_new(*folders, data=None):
 
 def planned_folders(cluster="cluster"):
     return (ROOT / cluster / "nodes").iterdir()
+
+
+def create_apart(repo, files):
+    """Lands each file by itself, since files that are created together share a node. Gives a token with them all."""
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(lambda path: repo.land(ogv.create(path, files[path]), message="start"), files))
+    return repo.token
 
 
 def host_lines(hosts):

@@ -11,7 +11,7 @@ from storelab import *
 c = Cluster(each=2, proxied=True)
 paths = [f"f{n}" for n in range(24)]
 repo = c.client("founder")
-start = repo.land(*(ogv.create(path, "old\n") for path in paths), message="start").token
+start = create_apart(repo, {path: "old\n" for path in paths})
 time.sleep(1.1)  # An edit outranks what it builds on only from the next second.
 ada, bob = Http(c, "ada", "east-1"), Http(c, "bob", "east-2")
 drafts = {

@@ -148,14 +148,11 @@ impl ClusterDir {
             )
         })?;
         self.layout = layout;
-        self.write_folders(hosts)?;
-        for host in hosts.iter().filter(|_| self.is_local()) {
-            let (layout, data) = (&self.layout.layout, self.folder(&host.name).join(DATA));
-            let id = node_named(layout, &host.name)?;
-            if layout.seat_of(id).is_none() && !data.try_exists()? {
-                data::call_new(&data, layout, id)?;
-            }
+        for Host { name, .. } in hosts.iter().filter(|it| self.is_local() && !self.has_folder(&it.name)) {
+            let layout = &self.layout.layout;
+            data::call_new(&self.folder(name).join(DATA), layout, node_named(layout, name)?)?;
         }
+        self.write_folders(hosts)?;
         // A machine may be set up from its folder when no address of an older layout works any more.
         for path in self.nodes().iter().map(|node| self.folder(&node.name).join(LAYOUT)) {
             if files::read_layout(&path).is_ok_and(|old| old.layout.version < self.layout.layout.version) {

@@ -13,7 +13,7 @@ and a client had to look up nearly every path.
 | A client guesses a path's shard from its directory | Look-ups from 0.70 to 0.10 an operation in `peak`, and only from 1.0 to 0.84 in a short `fleet`, in that trial |
 | A change's conflict is asked only of its attempts' shards | On 96 nodes with firm files, from 1.01 such calls an operation to 0.14, in that trial |
 | A crowded node sheds shards by their load | It had shed the quietest first, and taken all to cost the same. With the load in a few shards, that moved only idle ones. |
-| A region of over eight nodes keeps its mailboxes at its hubs | By arithmetic, 14,000 pairs of nodes in place of 196,000 at 1,000 nodes. Not timed. |
+| A region of over eight nodes keeps its mailboxes at its hubs | By arithmetic, 18,000 pairs of nodes in place of 196,000 at 1,000 nodes. Not timed. |
 
 That trial also aimed every new file at its project's shard, which the product does not. Shards are in no operation and no digest, so there is no new level. Views are rebuilt.
 

@@ -33,6 +33,9 @@ Together, side by side with the build before them, in `fleet` with 250 edits a s
 
 At so low a rate, over half of the nodes' time is the cost of packs. The later build also has other savings on those and on admission, and its count still missed after stalls, as told below.
 
+Side by side in `peak` at 800 a second, the earlier build tipped and the later one held. The earlier landed 641 a second with a p99 of 7.7 s, sent 72 kB an operation, and had 106 choices `not_taken` beside 957 decisions.
+The later landed all, with a p99 of 309 ms, 19.6 kB, and 6 beside 593.
+
 ## The count on a busy file
 
 The count needs the file as the held author read it. An edit names only the deepest edit that it saw, so that cut is made of two or three packs and what they depend on, which may be a second older.
@@ -60,6 +63,9 @@ That is three plain edits of the same build, and the floor is two, as it is two 
 
 In `peak` at 1,500 a second, nodes send 17.1 kB an operation. Reads are 11.5 of that, read-backs 2.2, checkouts 1.9, and everything about conflicts 1.4.
 With 6% held, conflicts take about a fifth of the nodes' time and a quarter of the client's.
+
+The hot file was not tried at 1,000 a second, which four cores cannot carry. At 250 and 300 a second its open conflicts stayed level for a minute. At 480 the four cores tipped, before the count was changed.
+From Python, beside 1,000 open conflicts, an edit took the nodes 3,903 µs at 250 a second, against 3,179 for an ordinary one. Offered 800, both builds landed only 340, at 9,411 µs before and 5,620 after. Neither was a release build.
 
 The simulator's budgets count 6 calls for a held edit and its decision in every scene. It sends 9.9 kB on a calm file, 9.7 after a large import, 12.8 after a thousand edits and 13.9 beside a thousand open conflicts.
 

@@ -60,4 +60,3 @@ For the history, the rival was a whole commit of up to 25 files. The held edit w
 
 - A line that is cut from one file and pasted into another in two changes. Only other files' history could show that.
 - On main, a cut by another author than the paster, or one whose gap a later edit has spent.
-- A bot's `--all` where a held edit moves a line that a rival has moved to another file. A bot reads nothing.

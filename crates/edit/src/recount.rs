@@ -9,7 +9,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::Draft;
 use crate::blocks::Blocks;
 use crate::contest::{copied_lines, sides, subjects};
-use crate::count::{Count, counted, counted_lines};
+use crate::count::{Count, Miscount, counted, counted_lines};
 use crate::line::{Line, LineId, each_line, is_worded, line_ids};
 use crate::line_set::LineSet;
 use crate::move_signs::Sign;
@@ -64,6 +64,11 @@ impl Draft {
     /// Refuses a `rewrite` that loses or doubles a line. Where the view cannot tell, it adds a [`Recount`].
     pub(crate) fn count_lines<'a>(&mut self, rewrite: &Rewrite<'a>, parties: &Parties<'_, 'a>) -> Result<()> {
         let view = rewrite.view;
+        if self.deciding.is_routine
+            && let Some(fault) = moved_by_both(rewrite, parties)
+        {
+            return Err(fault.refusal(&view.last_entry.path));
+        }
         if !self.findings.moves.is_empty() {
             let versions = versions_of(view, parties.taken, |_| true)?;
             let copies = FxHashSet::from_iter(parties.taken.iter().flat_map(|it| copied_lines(view, it)));
@@ -97,9 +102,12 @@ impl Draft {
         let seen = FxHashSet::from_iter(
             seen.map(|it| view.source(it)).filter(|it| it.stamp <= signed).map(|it| it.edit),
         );
-        // Unless one was out of the file just then. Whoever brought it back has made both gaps beside it.
-        let makers = Vec::from_iter(items(&view.gaps).map(|(maker, _)| view.source(maker)));
-        let has_stood = |at: usize| makers.iter().skip(at).take(2).any(|it| it.stamp <= signed);
+        // Unless an edit under theirs had removed one, or it was out of the file just then. Whoever has brought it back
+        // has made both gaps beside it.
+        let is_on_the_tree = parties.taken.iter().all(|it| it.builds_on.is_empty());
+        let makers = Vec::from_iter(items(&view.gaps).map(|(maker, _)| view.source(maker).edit));
+        let has_stood =
+            |at: usize| is_on_the_tree && makers.iter().skip(at).take(2).any(|it| seen.contains(it));
         let (sieve, file) = (Sieve::of(counts.keys().copied()), split_lines(&view.lines.text));
         for (at, text) in file.map(counted).enumerate().filter(|(_, text)| sieve.may_have(text)) {
             if let Some((count, _)) = counts.get_mut(text) {
@@ -206,6 +214,18 @@ impl Draft {
         });
         Ok(counts)
     }
+}
+
+/// A line that a taken edit moves, and that a change to several files has taken out of this one. That may have moved it too.
+fn moved_by_both<'a>(rewrite: &Rewrite<'a>, parties: &Parties<'_, 'a>) -> Option<Miscount> {
+    let (view, wide) = (rewrite.view, Vec::from_iter(parties.rivals.iter().copied().filter(|it| it.claimed)));
+    let gone = FxHashSet::from_iter(removed_by(view, &wide).filter(|it| is_worded(&it.text)));
+    let own = removed_by(view, parties.taken).filter(|it| gone.contains(it));
+    let own = FxHashSet::from_iter(own.map(|it| counted(&it.text).to_vec()));
+    let is_there = |text: &[u8]| split_lines(&view.lines.text).any(|it| counted(it) == text);
+    let mut coming = rewrite.balance().filter(|(_, more)| *more > 0).map(|(line, _)| counted(&line.text));
+    let text = coming.find(|text| own.contains(*text) && !is_there(text))?;
+    Some(Miscount { text: text.to_vec(), is_lost: false })
 }
 
 /// Of the contenders' changes, and of all that has happened in the stretches which the taken ones replace.

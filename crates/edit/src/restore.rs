@@ -487,9 +487,9 @@ impl<'a, 'l, 'g> Restoring<'a, 'l, 'g> {
             voids.undone_at(id.0.op).is_some()
                 && voids.undone_at(remover).is_none()
                 && !voids.is_undo(remover)
-                // A move that is known for one has been left as it is.
+                // A move that is known for one has been left as it is, unless the line's writer is undone too.
                 && self.ledger.moved_from.get(id).is_none_or(|it| {
-                    returning.contains(it) || self.ledger.standing.contains_key(it)
+                    returning.contains(it) || self.ledger.standing.contains_key(it) || voids.undone_at(it.0.op).is_some()
                 })
         };
         // A ghost names only its last remover, which may be the redo of one of these.

@@ -10,15 +10,17 @@ use ogv_core::Code;
 use proptest::prelude::*;
 use proptest::test_runner::{RngAlgorithm, TestRng};
 
+use crate::model::Words;
 use crate::moved::changed;
 use crate::story::*;
+use crate::undone::quoted_in;
 use crate::world::World;
 
 /// In a text, `|` parts the files `f`, `g` and `h`.
 #[derive(Debug)]
 struct Story<'a> {
     base: &'a str,
-    /// A's changes, each on the one before.
+    /// A's changes, each on the one before. One that starts with `D:` is D's.
     rivals: &'a [&'a str],
     /// B's, made on the base.
     held: &'a str,
@@ -29,8 +31,8 @@ struct Story<'a> {
 enum End {
     NoConflict,
     Refused,
-    /// The files, and whether the result has a remark.
-    Decided(String, bool),
+    /// The files, and the texts that the result quotes.
+    Decided(String, Words),
 }
 
 const PATHS: [&str; 3] = ["f", "g", "h"];
@@ -66,7 +68,8 @@ impl Story<'_> {
         };
         let base = read(&client('B').await).await;
         for texts in self.rivals {
-            let own = client('A').await;
+            let (who, texts) = texts.strip_prefix("D:").map_or(('A', *texts), |rest| ('D', rest));
+            let own = client(who).await;
             land(&own, &read(&own).await, texts).await;
         }
         let held = land(&client('B').await, &base, self.held).await;
@@ -79,7 +82,7 @@ impl Story<'_> {
                 let texts = views.iter().take(self.base.split('|').count());
                 let texts =
                     texts.map(|it| String::from_utf8_lossy(it.lines.text.trim_ascii()).replace('\n', " "));
-                End::Decided(Vec::from_iter(texts).join("|"), !decided.left.is_empty())
+                End::Decided(Vec::from_iter(texts).join("|"), quoted_in(&decided.left))
             }
             Err(error) if error.code == Code::Ambiguous => End::Refused,
             Err(error) => panic!("{self:?}: {error}"),
@@ -95,6 +98,7 @@ fn half_of_a_move_between_files_or_edits_is_refused() {
         ("0 old x 1 2|5 6", &["0 old 1 2|5 x 6"], "0 b x 1 2", false),
         ("0 x 1 2 3|5|7", &["0 1 2 3|5 x|7"], "0 1 2 3|5|7 x", true),
         ("0 x 1 2 3|5|7", &["0 1 2 3|5 x|7"], "0 1 2 3|5|7 x", false),
+        ("0 old x 1 2|5", &["0 old 1 2|5 x", "D:0 new 1 2|5 x"], "0 b x 1 2", false),
         ("0 x 1 2 3|5", &["0 1 2 3|5 x"], "0 1 2 3 x", true),
         ("0 x 1 2 3|5", &["0 1 2 3 x|5"], "0 1 2 3|5 x", true),
         ("0 1 2 3 x 4", &["0 1 2 3 4", "0 x 1 2 3 4"], "0 b 1 2 3 x 4", false),
@@ -113,23 +117,37 @@ fn half_of_a_move_between_files_or_edits_is_refused() {
 
 #[test]
 fn a_line_that_may_be_in_both_files_by_chance_is_named() {
-    for (base, rival, held, kept) in [
-        ("0 f(1) 1|5 f(2) 6", "0 f(2) 1|5 f(3) 6", "0 f(4) 1", "0 f(4) 1|5 f(3) 6"),
-        ("0 old 1 2 else|5 else 6", "0 else 1 2 else|5 new 6", "0 b 1 2 else", "0 b 1 2 else|5 new 6"),
+    for (base, rival, held, kept, named) in [
+        ("0 f(1) 1|5 f(2) 6", "0 f(2) 1|5 f(3) 6", "0 f(4) 1", "0 f(4) 1|5 f(3) 6", "f(2)"),
+        (
+            "0 old 1 2 else|5 else 6",
+            "0 else 1 2 else|5 new 6",
+            "0 b 1 2 else",
+            "0 b 1 2 else|5 new 6",
+            "else",
+        ),
     ] {
         let story = Story { base, rivals: &[rival], held, keeps_all: false };
-        assert_eq!(story.ends(), [(); 2].map(|()| End::Decided(kept.into(), true)), "{story:?}");
+        assert_eq!(
+            story.ends(),
+            [(); 2].map(|()| End::Decided(kept.into(), [named.into()].into())),
+            "{story:?}"
+        );
     }
+}
+
+/// With the number of stories to play.
+fn seeded() -> (TestRng, u64) {
+    let number = |name, usual| std::env::var(name).map_or(usual, |text| text.parse::<u64>().unwrap());
+    let seed = ogv_core::Hash::of(&number("OGV_SEED", 0).to_le_bytes()).0;
+    (TestRng::from_seed(RngAlgorithm::ChaCha, &seed), number("OGV_CASES", 100))
 }
 
 #[test]
 fn random_stories_end_alike() {
     const BASE: &str = "a b c d e f g h";
-    let number = |name, usual| std::env::var(name).map_or(usual, |text| text.parse::<u64>().unwrap());
-    let seed = ogv_core::Hash::of(&number("OGV_SEED", 0).to_le_bytes()).0;
-    let (mut random, mut faults, mut decided) =
-        (TestRng::from_seed(RngAlgorithm::ChaCha, &seed), Vec::new(), 0);
-    for _ in 0..number("OGV_CASES", 100) {
+    let ((mut random, cases), mut faults, mut decided) = (seeded(), Vec::new(), 0);
+    for _ in 0..cases {
         let [rival, held] = ['A', 'B'].map(|who| changed(BASE, who, &mut random));
         let story = Story { base: BASE, rivals: &[&rival], held: &held, keeps_all: random.random() };
         if rival == BASE || held == BASE {
@@ -149,4 +167,57 @@ fn random_stories_end_alike() {
         faults.len(),
         faults.join("\n")
     );
+}
+
+#[test]
+fn random_moves_between_files_lose_no_line_and_double_none() {
+    const BASE: &str = "a b c d e f|g h i j|k l";
+    let ((mut random, cases), mut faults, mut decided) = (seeded(), Vec::new(), 0);
+    let words =
+        |text: &str| Vec::from_iter(text.split([' ', '|']).filter(|it| !it.is_empty()).map(str::to_owned));
+    for _ in 0..cases {
+        let [first, held] = ['A', 'B'].map(|who| rearranged(BASE, who, &mut random));
+        let last = if random.random() { rearranged(&first, 'D', &mut random) } else { first.clone() };
+        let second = if random.random() { format!("D:{last}") } else { last.clone() };
+        let rivals = &[&first[..], &second][..1 + usize::from(last != first)];
+        let story = Story { base: BASE, rivals, held: &held, keeps_all: random.random_ratio(1, 3) };
+        if first == BASE || held == BASE {
+            continue;
+        }
+        for (tree, end) in ["main", "a branch"].into_iter().zip(story.ends()) {
+            let End::Decided(text, quoted) = end else { continue };
+            let count = |word: &String| words(&text).iter().filter(|it| *it == word).count();
+            let is_wanted = |word: &String| words(&last).contains(word) && words(&held).contains(word);
+            let is_odd = |word: &String| count(word) > 1 || count(word) == 0 && is_wanted(word);
+            let odd = words(BASE).into_iter().find(|word| is_odd(word) && !quoted.contains(word));
+            faults.extend(odd.map(|word| format!("{word} on {tree}: {text}, of {story:?}")));
+            decided += 1;
+        }
+    }
+    assert!(faults.is_empty() && decided > 40, "{} of {decided}:\n{}", faults.len(), faults.join("\n"));
+}
+
+/// Half of its steps move a line to any place in any file, and some put it in another's.
+fn rearranged(texts: &str, who: char, random: &mut TestRng) -> String {
+    let mut files =
+        Vec::from_iter(texts.split('|').map(|it| Vec::from_iter(it.split_whitespace().map(str::to_owned))));
+    for number in 0..random.random_range(1..=2) {
+        let [from, to] = [(); 2].map(|()| random.random_range(0..5) % files.len());
+        if files[from].len() < 2 {
+            continue;
+        }
+        let (at, new) = (random.random_range(0..files[from].len()), format!("{who}{number}"));
+        let line = match random.random_range(0..8) {
+            0..3 => files[from].remove(at),
+            3 => std::mem::replace(&mut files[from][at], new),
+            kind => {
+                files[from].splice(at..at + usize::from(kind > 4), (kind < 7).then_some(new));
+                continue;
+            }
+        };
+        let place = random.random_range(0..=files[to].len());
+        let end = files[to].len().min(place + usize::from(random.random_ratio(1, 4)));
+        files[to].splice(place..end, [line]);
+    }
+    Vec::from_iter(files.iter().map(|it| it.join(" "))).join("|")
 }

@@ -89,6 +89,17 @@ fn a_bot_leaves_open_what_would_double_a_line_and_decides_the_rest() {
 }
 
 #[test]
+fn and_a_line_that_its_rival_has_moved_to_another_file() {
+    run(async |world| {
+        let [f, g] = world.start_with([("f", "0 x 1 2 3"), ("g", "5")]).await;
+        world.land('A', [put(&f, "0 1 2 3"), put(&g, "5 x")]).await;
+        world.land('B', [put(&f, "0 1 2 3 x")]).await;
+        world.resolve('D', Remedy::All).await;
+        assert_eq!((world.text("f").await, world.open().await.len()), (lines("0 1 2 3"), 1));
+    })
+}
+
+#[test]
 fn a_new_line_among_the_rivals_stays_although_it_or_its_neighbours_are_rewritten() {
     for (later, kept) in [
         (&["1 a2 c a3 4"][..], "1 b2 b3 c 4"),

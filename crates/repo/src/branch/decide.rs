@@ -82,6 +82,7 @@ impl Client {
                 Box::pin(contest.around_rival(kept)).await?.map(|it| OnClash::OursAgainst(it.into()))
             }
         };
+        let rival = if let Some(OnClash::OursAgainst(it)) = &keeping { Some(it.after.clone()) } else { None };
         let (heir, dropped) = (contest.heir().await?, contest.dropped_by(&choice, kept));
         match contest.stuck.is_empty() {
             true => decide_path(&contest, &latest, choice.clone(), &mut draft).await,
@@ -91,7 +92,7 @@ impl Client {
             (Code::Ambiguous, None) => error.with_hint("keep one side, or give the merged file"),
             _ => error,
         })?;
-        Box::pin(self.tally(&contest, &mut draft)).await?;
+        Box::pin(self.tally(&contest, rival.as_ref(), &mut draft)).await?;
         contest.note_treatments(&choice, &dropped, &mut draft);
         if seen.sight == Sight::Outline {
             contest.refuse_unseen_lines(seen, &draft)?;

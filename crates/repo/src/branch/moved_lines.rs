@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::{Edit, EditId, OpId, Piece, Result, split_lines};
+use ogv_core::{Edit, FileView, OpId, Piece, Result, split_lines};
 use ogv_edit::branch::{Branch, WorkEdit};
 use ogv_edit::predict::items;
 use ogv_edit::{Draft, Step};
@@ -15,7 +15,12 @@ use crate::trace::Tracer;
 impl Snapshot {
     /// Refuses a decision that loses or doubles a line which has been moved between files. It reads nothing for a
     /// change to one file that meets only such work.
-    pub(super) async fn tally(&self, contest: &Contest, draft: &mut Draft) -> Result<()> {
+    pub(super) async fn tally(
+        &self,
+        contest: &Contest,
+        rival: Option<&FileView>,
+        draft: &mut Draft,
+    ) -> Result<()> {
         let (main, branch) = (contest.at.main(), contest.at.branch());
         let is_elsewhere = |it: &WorkEdit| branch.on_main(it.edit.file(it.id)) != contest.id;
         let held = contest.file.stuck.iter().filter_map(|it| contest.at.edit(*it));
@@ -24,7 +29,7 @@ impl Snapshot {
         let rest = self.steps_of_work(branch, rest.collect()).await?;
         let writers = BTreeSet::from_iter(draft.deciding.tally.writers().into_iter().map(|it| it.op));
         let mut rivals = if draft.deciding.tally.has_gains() {
-            &writers | &contest.last_changers()
+            &writers | &contest.removers(rival)
         } else {
             writers.clone()
         };
@@ -69,12 +74,25 @@ fn writes_a_gain(edit: &Edit, draft: &Draft) -> bool {
 }
 
 impl Contest {
-    /// Those who have last changed the stretches that the stuck edits contend for.
-    fn last_changers(&self) -> BTreeSet<OpId> {
-        let Some(now) = &self.file.view else { return BTreeSet::new() };
-        let makers: Vec<EditId> = items(&now.gaps).map(|(maker, _)| now.source(maker).edit).collect();
-        let stretches = self.stuck.iter().flat_map(|it| &it.sides).flat_map(|it| it.contested(now));
-        let rivals = stretches.flat_map(|at| makers.get(at.start..=at.end).unwrap_or_default());
-        rivals.filter(|it| **it != now.file.0).map(|it| it.op).collect()
+    /// Those who may have removed lines that the stuck edits were made on. `rival` is the file as the first one left it.
+    fn removers(&self, rival: Option<&FileView>) -> BTreeSet<OpId> {
+        let (all, mut found) = (|| self.stuck.iter().flat_map(|it| &it.sides), BTreeSet::new());
+        for view in self.file.view.iter().chain(rival) {
+            let makers = Vec::from_iter(items(&view.gaps).map(|(maker, _)| view.source(maker).edit));
+            let stretches = all().flat_map(|it| it.contested(view));
+            let last = stretches.flat_map(|at| makers.get(at.start..=at.end).unwrap_or_default());
+            found.extend(last.filter(|it| **it != view.file.0).map(|it| it.op));
+        }
+        // Work names the lines that it removes, whatever has happened there since.
+        let read = all().flat_map(|it| &it.base).flat_map(|view| {
+            items(&view.lines.origins).map(|(writer, number)| (view.source(writer).edit, number))
+        });
+        let read = BTreeSet::from_iter(read);
+        let removes = |it: &WorkEdit| {
+            it.anchor.rows.iter().any(|row| items(&row.removes).any(|line| read.contains(&line)))
+        };
+        let applied = self.at.branch().edits(self.id).filter(|it| !self.file.stuck.contains(&it.id));
+        found.extend(applied.filter(removes).map(|it| it.id.op));
+        found
     }
 }

@@ -73,6 +73,7 @@ mod trace;
 mod twins;
 mod unchanged;
 mod undo;
+mod undo_planner;
 mod undone_paths;
 mod undos;
 mod unseen;

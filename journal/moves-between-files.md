@@ -56,6 +56,18 @@ For the history, the rival was a whole commit of up to 25 files. The held edit w
 - `--all` put a held line at the end of its stretch if the line below it was gone. A line by the same writer with a higher number is known to be below too.
 - The redo of a move took a line from its old place although its new one had been changed, and only said so. It stays now.
 
+## Random histories with moves
+
+2,000 fresh histories do not pass yet. Of 34 fresh seeds with 60 histories each, 4 failed. Three of those were mended, and of the next 34 seeds 6 failed. The only lost line among them was mended too:
+two held edits were built on a move, one of them its undo, and `--all` took the line from both places. So the rate has not measurably fallen, as each failure has had a cause of its own.
+
+| Seed | What still happens |
+|---|---|
+| 2046, 4015 | A side itself shows a line twice, or a moved line with its copy, once later edits have widened it |
+| 2080, 4034 | A keep is refused for a text that equal edits wrote, and nobody moved |
+| 3018, 4016 | A moved `}` is misplaced or doubled. It has no letter, so it is not counted. |
+| 4010, 4012 | An undo leaves or brings back a line whose move a decision had kept |
+
 ## What it does not catch
 
 - A line that is cut from one file and pasted into another in two changes. Only other files' history could show that.

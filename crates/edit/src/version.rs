@@ -205,6 +205,24 @@ fn versions_over<'a>(
     Ok(all)
 }
 
+/// The lines that an edit of a family brings back, after one under it had removed them. The other forks lack those only
+/// because they have not seen that edit.
+fn restorers(view: &FileView, known: &BySource, family: &[Branch]) -> FxHashMap<LineId, SourceIx> {
+    let members = BTreeSet::from_iter(family.iter().flat_map(|it| it.under.iter().chain([&it.end.source])));
+    let mut found = FxHashMap::default();
+    for each in members.into_iter().filter_map(|it| known.get(it)) {
+        let own = view.source(each.source).edit;
+        let mut copies =
+            FxHashSet::from_iter(lines_by(view, each).filter_map(|it| it.id()).filter(|id| id.0 != own));
+        let under = each.builds_on.iter().filter(|_| !copies.is_empty()).filter_map(|it| known.get(it));
+        let under = Vec::from_iter(under.flat_map(|it| sides(it)));
+        under.iter().flat_map(|it| line_ids(view, &it.lines)).for_each(|id| _ = copies.remove(&id));
+        let removed = under.iter().flat_map(|it| line_ids(view, &it.base)).filter(|id| copies.contains(id));
+        found.extend(removed.map(|id| (id, each.source)));
+    }
+    found
+}
+
 fn joined<'a>(
     view: &'a FileView,
     known: &BySource<'a>,
@@ -214,6 +232,7 @@ fn joined<'a>(
     let (written, mut gone) =
         (FxHashSet::from_iter(versions.iter().flat_map(|it| ids(&it.lines))), FxHashSet::default());
     let (mut removers, mut contested) = (FxHashMap::default(), FxHashSet::default());
+    let restorers = restorers(view, known, family);
     for Branch { end, under } in family {
         let sides = Vec::from_iter(require_sides(end)?.iter().map(|side| Version::of(view, side)));
         // Of an edit that has been settled it has only the hunks that it is built on, and those are in its base.
@@ -225,7 +244,9 @@ fn joined<'a>(
         let had = had.chain(copied).chain(sides.iter().flat_map(|side| ids(&side.base)));
         let has = FxHashSet::from_iter(sides.iter().flat_map(|side| ids(&side.lines)));
         let mut shared_with = BTreeMap::new();
-        for id in had.filter(|id| !has.contains(id)) {
+        let is_restored =
+            |id: &LineId| restorers.get(id).is_some_and(|it| *it != end.source && !under.contains(it));
+        for id in had.filter(|id| !has.contains(id) && !is_restored(id)) {
             gone.insert(id);
             // Two forks contend if each has removed a line that the last edits under both of them had.
             let (first, theirs) = *removers.entry(id).or_insert((end.source, under));

@@ -3,7 +3,7 @@
 ## The problem
 
 The nodes spent 1,100 to 1,400 µs on an operation of `peak`, and the target was 0.45 of that. About half of it lies between a client's frame and a saved pack, or in plain reads.
-**This work does not come near that target.** By the sum of its stages it gains about 4%, and more where packs are small.
+**This work does not come near that target.** By the sum of its stages it gains about 4%, which is within the noise of a whole run.
 
 All figures are from four cores of a machine whose other work kept 50 to 80 threads runnable. Equal runs in turn differed by a tenth, and the p99 by up to four times.
 So a change was judged by counts, by its stage's share of a profile, or by two clusters that ran at once. Round trips were 60, 100 and 150 ms, and no answer was wrong.
@@ -82,3 +82,8 @@ The rooflines are estimates. The packer's own task took 23 µs an operation in t
 Handling requests and admitting edits now make few of the nodes' allocations. A quarter of those come from decoding an edit into one form and converting it to another, which each node does for its pack, its log and its image.
 
 The allocator takes 5.1% of the profile. With larger caches for each thread it took 5.0%, and with those emptied less often 4.6%. That is not worth memory in each of a hundred threads.
+
+## The whole
+
+`3d0fdeac` has this work, and that on conflicts and on the view so far. Against the start of 0.6, one run each at 2,500 a second gave 902 µs for 959, a median of 88 ms for 114, and a p99 of 246 for 301. `ogv verify` passed.
+Side by side at 900 a second the two gave 1,614 for 1,469, 1,539 for 1,541, and 1,529 for 1,628. There the old one fell behind twice, which makes larger batches. So on these cores no gain in the whole is beyond the noise.

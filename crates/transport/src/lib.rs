@@ -34,6 +34,7 @@ mod submit;
 mod tags;
 mod tuning;
 mod turnstile;
+mod visit;
 mod whereabouts;
 
 pub use authors::Authors;

@@ -10,7 +10,7 @@ use ogv_core::PublicKey;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
-use crate::scheduler::tuning::BEGUN_IN_A_ROW;
+use crate::scheduler::tuning::{BEGUN_IN_A_ROW, MOST_TOGETHER, TOGETHER};
 
 /// Whose turn a call takes.
 #[derive(Clone, Copy, Debug)]
@@ -50,6 +50,8 @@ struct Keys {
     /// A call that has given up stays until its key's turn, which the key so keeps if it comes back in time.
     calls: FxHashMap<PublicKey, VecDeque<(Time, oneshot::Sender<()>)>>,
     numbered: u64,
+    /// So many more calls have got in with the first of the present turn.
+    together: u32,
     /// The newest turn that has been taken. An old call that comes late goes first, and says nothing of the line's length.
     reached: Option<Time>,
 }
@@ -133,16 +135,27 @@ impl Keys {
     }
 
     fn call(&mut self, now: Time) -> bool {
-        while let Some(((time, _), key)) = self.turns.pop_first() {
+        while let Some((turn @ (time, _), key)) = self.turns.pop_first() {
             self.reached = self.reached.max(Some(time));
             let calls = self.calls.get_mut(&key).expect("whoever has a turn waits");
-            let is_called = std::iter::from_fn(|| calls.pop_front()).any(|(_, call)| call.send(()).is_ok());
-            if calls.is_empty() {
-                self.calls.remove(&key);
-            } else {
-                self.queue(key, now);
+            let called = std::iter::from_fn(|| calls.pop_front())
+                .find_map(|(born, call)| call.send(()).ok().map(|()| born));
+            match calls.front().map(|(born, _)| *born) {
+                None => (_, self.together) = (self.calls.remove(&key), 0),
+                // One edit may rest on both, and the first answer would age while the second waited.
+                Some(next)
+                    if called.is_some_and(|born| between(born, next) < TOGETHER)
+                        && self.together < MOST_TOGETHER =>
+                {
+                    self.together += 1;
+                    self.turns.insert(turn, key);
+                }
+                Some(_) => {
+                    self.together = 0;
+                    self.queue(key, now);
+                }
             }
-            if is_called {
+            if called.is_some() {
                 return true;
             }
         }
@@ -161,10 +174,12 @@ mod tests {
     /// The order in which calls get in. Each is a sponsor, a key and a stage, and they are made in this order.
     fn order(calls: &[(u8, u8, Stage)]) -> Vec<usize> {
         let mut line = Line::default();
-        let mut waiting = Vec::from_iter(calls.iter().zip(0..).map(|(&(sponsor, key, stage), born)| {
-            line.join(Party { sponsor: PublicKey([sponsor; 32]), key: PublicKey([key; 32]) }, stage, born)
-        }));
-        let next = || line.call(100).and_then(|_| waiting.iter_mut().position(|it| it.try_recv().is_ok()));
+        let mut waiting =
+            Vec::from_iter(calls.iter().zip((0..).step_by(10_000)).map(|(&(sponsor, key, stage), born)| {
+                line.join(Party { sponsor: PublicKey([sponsor; 32]), key: PublicKey([key; 32]) }, stage, born)
+            }));
+        let next =
+            || line.call(1_000_000).and_then(|_| waiting.iter_mut().position(|it| it.try_recv().is_ok()));
         std::iter::from_fn(next).collect()
     }
 

@@ -61,7 +61,7 @@ impl Node {
 
         let peers = Arc::new(Peers::new(id, network, topology));
         let known = peers.clone();
-        let scheduler = Scheduler::start(tuning.work_bytes, tuning.cores, move || known.nearest_abroad());
+        let scheduler = Scheduler::start(tuning.work_bytes, tuning.cores, move || known.detour());
         let store = ogv_store::Config {
             me: id,
             layout,
@@ -76,6 +76,7 @@ impl Node {
 
         tokio::spawn(membership.clone().keep_levelling());
         tokio::spawn(peers.clone().keep_measuring());
+        tokio::spawn(crate::cluster::keep_comparing_loads(peers.clone(), scheduler.clone()));
         let pace = Pace::start(peers.clone(), vitals.clone());
         let (feeds, handed) = Feeds::start(
             membership.clone(),

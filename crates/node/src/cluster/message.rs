@@ -105,6 +105,7 @@ pub enum PeerCall {
     Refusing(Vec<OpId>),
     /// What the seats of its region know to be saved, once its store has this pack.
     Glance(Position),
+    IsOverloaded,
 }
 
 impl PeerCall {

@@ -3,6 +3,7 @@
 mod agreement;
 mod ask;
 mod ballot;
+mod crowding;
 mod kept;
 mod membership;
 mod message;
@@ -15,6 +16,7 @@ mod topology;
 pub use agreement::Agreement;
 pub use ask::{Ask, Collecting, SearchPart};
 pub use ballot::{Mover, Vote};
+pub use crowding::keep_comparing_loads;
 pub use membership::Membership;
 pub use message::{FeedRequest, PeerCall, Question, reply};
 pub use outside::{give_layout, layout_at};

@@ -143,9 +143,13 @@ impl Peers {
         self.round_trips.read().values().max().copied().unwrap_or_default()
     }
 
-    /// The nearest node in another region that still answers, of those that this one deals with.
-    pub fn nearest_abroad(&self) -> Option<NodeId> {
-        self.by_distance(&self.topology().envoys).into_iter().find(|&envoy| !self.is_down(envoy))
+    /// How much further the nearest region is that still answers than the nearest of all.
+    pub fn detour(&self) -> Duration {
+        let envoys = self.by_distance(&self.topology().envoys);
+        let times = envoys.first().zip(envoys.iter().find(|&&envoy| !self.is_down(envoy)));
+        times.map_or(Duration::ZERO, |(&first, &live)| {
+            self.distance(live).saturating_sub(self.distance(first))
+        })
     }
 
     /// `route`, with the other regions in the order of their distance.

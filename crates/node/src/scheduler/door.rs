@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 use std::time::Duration;
 
-use ogv_core::NodeId;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
@@ -133,8 +132,12 @@ impl Door {
         self.state.lock().window.landings.note(time);
     }
 
-    pub fn note_nearest(&self, node: Option<NodeId>) {
-        self.state.lock().window.landings.nearest = node;
+    pub fn note_detour(&self, time: Duration) {
+        self.state.lock().window.landings.detour = time;
+    }
+
+    pub fn note_abroad(&self, is_overloaded: bool) {
+        self.state.lock().window.crowded_abroad = is_overloaded.then(Instant::now);
     }
 
     pub fn note_occupancy(&self, busy: Busy) {

@@ -3,10 +3,8 @@
 //! A landing is a small write with its read-back. Its time has the queues of all its stages, those of other nodes too, and
 //! it is the time in which other edits grow stale. It is late by as much as it takes longer than the quickest did lately.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ogv_core::NodeId;
 use tokio::time::Instant;
 
 use crate::scheduler::tuning::*;
@@ -15,10 +13,10 @@ pub struct Landings {
     /// Their seconds and their number since they were last judged, and when that was.
     noted: (f64, f64),
     judged: Instant,
-    /// The node in another region that writes wait for. Landings are compared only with those that waited for the same.
-    pub nearest: Option<NodeId>,
+    /// While the nearest region is lost, they take this much longer without being late.
+    pub detour: Duration,
     /// The least mean time in this period, and in the one before.
-    quickest: BTreeMap<Option<NodeId>, [f64; 2]>,
+    quickest: [f64; 2],
     period: Instant,
     /// How many end in a second, and the most that did lately.
     rate: f64,
@@ -30,8 +28,18 @@ pub struct Landings {
 
 impl Landings {
     pub fn new(now: Instant) -> Self {
-        let (noted, nearest, quickest, rate, best, in_vain, lateness) = Default::default();
-        Self { noted, judged: now, nearest, quickest, period: now, rate, best, in_vain, lateness }
+        let (noted, detour, rate, best, in_vain, lateness) = Default::default();
+        Self {
+            noted,
+            judged: now,
+            detour,
+            quickest: [f64::MAX; 2],
+            period: now,
+            rate,
+            best,
+            in_vain,
+            lateness,
+        }
     }
 
     pub fn note(&mut self, time: Duration) {
@@ -56,18 +64,17 @@ impl Landings {
         // Under a window no landing is quick, and the measure must not creep.
         if now - self.period > QUICKEST_KEPT && !has_window {
             self.period = now;
-            self.quickest.values_mut().for_each(|it| *it = [f64::MAX, it[0]]);
+            self.quickest = [f64::MAX, self.quickest[0]];
         }
-        let (mean, [new, old]) =
-            (seconds / count, self.quickest.entry(self.nearest).or_insert([f64::MAX; 2]));
+        let (mean, [new, old]) = (seconds / count, &mut self.quickest);
         *new = new.min(mean);
         let part = ((busy - BUSY_CORES.start()) / (BUSY_CORES.end() - BUSY_CORES.start())).clamp(0.0, 1.0);
         // Nodes feel each other's queues. If all allowed the same, the one that felt them most would be left with nothing.
         let slowed = (self.best / self.rate).min(MOST_SLOWED);
         let allowed = slowed * (LATENESS.end() - part * (LATENESS.end() - LATENESS.start()));
-        self.lateness = (mean - new.min(*old)) / allowed;
+        self.lateness = (mean - new.min(*old) - self.detour.as_secs_f64()).max(0.0) / allowed;
 
-        let is_in_vain = has_window && self.lateness > 1.0 && slowed == MOST_SLOWED;
+        let is_in_vain = has_window && self.lateness > 1.0 && self.rate < FEW_THROUGH * self.best;
         self.in_vain = if is_in_vain { self.in_vain + span } else { Duration::ZERO };
         // Then calls are not the cause. It may be a slow disk, a longer way, or another program.
         if self.in_vain >= IN_VAIN {
@@ -109,9 +116,9 @@ mod tests {
     #[test]
     fn a_longer_way_to_another_region_is_no_queue() {
         let mut scene = Scene::calm();
-        scene.0.nearest = Some(NodeId(2));
+        scene.0.detour = Duration::from_millis(140);
         assert_eq!(scene.after(1, 100, 200, true), 0.0);
-        scene.0.nearest = None;
+        scene.0.detour = Duration::ZERO;
         assert!(scene.after(1, 100, 200, true) > 1.0);
     }
 
@@ -119,6 +126,6 @@ mod tests {
     fn lateness_that_fewer_calls_do_not_mend_is_soon_taken_as_it_is() {
         let mut scene = Scene::calm();
         assert!(scene.after(1, 20, 500, true) > 1.0);
-        assert!(scene.after(3, 20, 500, true) < 0.01);
+        assert!(scene.after(4, 20, 500, true) < 0.01);
     }
 }

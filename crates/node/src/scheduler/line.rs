@@ -196,6 +196,15 @@ mod tests {
     }
 
     #[test]
+    fn a_few_calls_that_a_key_has_made_together_get_in_together() {
+        let (mut line, party) =
+            (Line::default(), |key| Party { sponsor: PublicKey([0; 32]), key: PublicKey([key; 32]) });
+        let mut waiting = [1, 1, 1, 1, 1, 2].map(|key| line.join(party(key), Stage::New, 0));
+        (0..5).for_each(|_| _ = line.call(1));
+        assert_eq!(waiting.each_mut().map(|it| it.try_recv().is_ok()), [true, true, true, true, false, true]);
+    }
+
+    #[test]
     fn a_call_that_has_given_up_takes_no_turn_and_is_forgotten() {
         let (mut line, party) =
             (Line::default(), Party { sponsor: PublicKey([1; 32]), key: PublicKey([2; 32]) });

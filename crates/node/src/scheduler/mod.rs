@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ogv_core::api::{Call, Pace};
-use ogv_core::{Error, NodeId, PublicKey, Result, error};
+use ogv_core::{Error, PublicKey, Result, error};
 use ogv_net::{Budget, Lease, Need};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -44,6 +44,7 @@ pub struct Scheduler {
     shares_of_sweeps: Arc<Shares>,
     door: Arc<Door>,
     arrived: Notify,
+    strained: Notify,
     rests: Rests,
 }
 
@@ -75,13 +76,9 @@ impl Permit {
 }
 
 impl Scheduler {
-    /// For work that may take `bytes` of memory. `nearest` gives the node in another region that writes now wait for.
-    pub fn start(
-        bytes: usize,
-        cores: usize,
-        nearest: impl Fn() -> Option<NodeId> + Send + 'static,
-    ) -> Arc<Self> {
-        let (shares, shares_of_sweeps, arrived) = Default::default();
+    /// For work that may take `bytes` of memory. `detour` says how much longer than usual the way of writes now is.
+    pub fn start(bytes: usize, cores: usize, detour: impl Fn() -> Duration + Send + 'static) -> Arc<Self> {
+        let (shares, shares_of_sweeps, arrived, strained) = Default::default();
         let scheduler = Arc::new(Self {
             budget: Budget::new(bytes),
             turns: Turns::new(cores),
@@ -89,9 +86,10 @@ impl Scheduler {
             shares_of_sweeps,
             door: Door::new(),
             arrived,
+            strained,
             rests: std::array::from_fn(|_| SharedRest::new(cores)),
         });
-        tokio::spawn(scheduler.clone().keep_probing(nearest));
+        tokio::spawn(scheduler.clone().keep_probing(detour));
         scheduler
     }
 
@@ -168,6 +166,16 @@ impl Scheduler {
         }
     }
 
+    /// Returns once the node is overloaded, or would have clients leave.
+    pub async fn strained(&self) {
+        self.strained.notified().await;
+    }
+
+    /// Notes whether other regions are overloaded too.
+    pub fn note_abroad(&self, is_overloaded: bool) {
+        self.door.note_abroad(is_overloaded);
+    }
+
     /// Notes how long a small write has taken with its read-back.
     pub fn note_landing(&self, time: Duration) {
         self.door.note_landing(time);
@@ -242,7 +250,7 @@ impl Scheduler {
     }
 
     /// A timer wakes its task through the same queue as a socket does.
-    async fn keep_probing(self: Arc<Self>, nearest: impl Fn() -> Option<NodeId>) {
+    async fn keep_probing(self: Arc<Self>, detour: impl Fn() -> Duration) {
         let (mut occupancy, mut asked) = (Occupancy::new(), Instant::now());
         loop {
             self.arrived.notified().await;
@@ -254,9 +262,10 @@ impl Scheduler {
             }
             if asked.elapsed() >= TICK {
                 asked = Instant::now();
-                self.door.note_nearest(nearest());
+                self.door.note_detour(detour());
             }
             if self.door.tick() {
+                self.strained.notify_one();
                 self.arrived.notify_one();
             }
         }
@@ -277,7 +286,7 @@ fn overloaded() -> Error {
 
 #[tokio::test(start_paused = true)]
 async fn thousands_of_waiting_sweeps_leave_room_for_one_to_run() {
-    let scheduler = Scheduler::start(512 << 20, 1, || None);
+    let scheduler = Scheduler::start(512 << 20, 1, Duration::default);
     let admit = |client: u16| {
         let mut key = PublicKey([0; 32]);
         key.0[..2].copy_from_slice(&client.to_le_bytes());
@@ -289,7 +298,7 @@ async fn thousands_of_waiting_sweeps_leave_room_for_one_to_run() {
 
 #[tokio::test(start_paused = true)]
 async fn a_key_whose_sweeps_are_refused_may_still_write() {
-    let (scheduler, key) = (Scheduler::start(512 << 20, 1, || None), PublicKey([1; 32]));
+    let (scheduler, key) = (Scheduler::start(512 << 20, 1, Duration::default), PublicKey([1; 32]));
     let _waiting = Vec::from_iter(std::iter::from_fn(|| {
         scheduler.admit(key, &[Call::Contents { files: Vec::new(), packed: false }], false, false).ok()
     }));
@@ -298,7 +307,7 @@ async fn a_key_whose_sweeps_are_refused_may_still_write() {
 
 #[tokio::test(start_paused = true)]
 async fn a_read_whose_caller_has_gone_gives_up_its_place_in_the_queue() {
-    let (scheduler, second) = (Scheduler::start(512 << 20, 1, || None), Duration::from_secs(1));
+    let (scheduler, second) = (Scheduler::start(512 << 20, 1, Duration::default), Duration::from_secs(1));
     let _taken = scheduler.turn(Work::Checkout).await.unwrap();
     let waiting = scheduler.run_errand(tokio::time::sleep(second), scheduler.turn(Work::Checkout));
     assert!(timeout(2 * second, waiting).await.unwrap().is_err());
@@ -306,7 +315,7 @@ async fn a_read_whose_caller_has_gone_gives_up_its_place_in_the_queue() {
 
 #[tokio::test(start_paused = true)]
 async fn a_read_whose_caller_has_gone_waits_for_memory_no_longer() {
-    let (scheduler, second) = (Scheduler::start(512 << 20, 1, || None), Duration::from_secs(1));
+    let (scheduler, second) = (Scheduler::start(512 << 20, 1, Duration::default), Duration::from_secs(1));
     let _taken = scheduler.room(Need::Bulk, 512 << 20).await.unwrap();
     let waiting = scheduler.run_errand(tokio::time::sleep(second), scheduler.room_for_answer(Need::Bulk));
     assert!(timeout(2 * second, waiting).await.unwrap().is_err());

@@ -47,14 +47,15 @@ pub const TARGET: f64 = 0.025;
 /// A wait for a thread counts not at all if the threads have work for less of their time than this, and fully if for more.
 pub const BUSY: RangeInclusive<f64> = 0.6..=0.9;
 /// Landings may be late by between so many seconds: the least if the cores are as busy as this, and the most if less so.
-pub const LATENESS: RangeInclusive<f64> = 0.06..=0.24;
+pub const LATENESS: RangeInclusive<f64> = 0.035..=0.2;
 pub const BUSY_CORES: RangeInclusive<f64> = 0.45..=0.75;
 /// A node that lands less than it did lately allows more in proportion, up to so many times.
-pub const MOST_SLOWED: f64 = 2.0;
+pub const MOST_SLOWED: f64 = 1.4;
 /// Its rate is averaged over about this many seconds.
 pub const LANDINGS_SMOOTHING: f64 = 0.5;
-/// If landings are still too late after this long at such a rate, the window cannot mend that.
-pub const IN_VAIN: Duration = Duration::from_secs(2);
+/// If landings are still too late after this long at under this share of the best rate, the window cannot mend that.
+pub const IN_VAIN: Duration = Duration::from_secs(3);
+pub const FEW_THROUGH: f64 = 0.4;
 /// The quickest are remembered for one to two such periods, and the best rate fades over one.
 pub const QUICKEST_KEPT: Duration = Duration::from_secs(30);
 /// Fewer landings say nothing, and none counts for longer than this.
@@ -64,6 +65,8 @@ pub const LONGEST_LANDING: Duration = Duration::from_secs(1);
 pub const OCCUPANCY_SMOOTHING: f64 = 0.2;
 /// There is no window until that has mostly been exceeded for this long, so a hiccup makes nobody wait.
 pub const ONSET: Duration = Duration::from_millis(800);
+/// Late landings count for so many times their length in that. A hiccup makes them late only as it ends.
+pub const LATE_HASTE: u32 = 2;
 /// And none once it has not been full for this long.
 pub const CALM: Duration = Duration::from_secs(2);
 /// Fewer calls in hand than this are not the cause of a queue.
@@ -106,6 +109,8 @@ pub const PRESSURE_RISE: f64 = 0.8;
 pub const PRESSURE_FALL: f64 = 0.4;
 /// A longer queue makes it rise up to so many times as fast.
 pub const PRESSURE_HASTE: f64 = 2.5;
+/// Word that other regions are overloaded too is believed for this long.
+pub const CROWDING_KEPT: Duration = Duration::from_secs(3);
 /// So much of its rise is not passed on to clients.
 pub const HICCUP: f64 = 0.3;
 

@@ -37,6 +37,8 @@ pub struct Window {
     pub busy: Busy,
     pub landings: Landings,
     pub pressure: Pressure,
+    /// When other regions last said that they are overloaded, unless they have since said otherwise.
+    pub crowded_abroad: Option<Instant>,
     /// How many calls have been let in since it was last steered, and lately in a second.
     pub admitted: u32,
     rate: f64,
@@ -76,6 +78,7 @@ impl Window {
             busy: Busy { threads: 1.0, cores: 1.0 },
             landings: Landings::new(now),
             pressure: Pressure::NONE,
+            crowded_abroad: None,
             admitted: 0,
             rate: 0.0,
         }
@@ -129,15 +132,20 @@ impl Window {
         (self.steered, self.delay) = (now, kept * self.delay + (1.0 - kept) * delay);
         let lateness = self.landings.judge(self.busy.threads.max(self.busy.cores), self.size.is_some(), now);
         let strain = lateness.max(self.delay / TARGET);
+        let haste = if lateness > 1.0 { LATE_HASTE } else { 1 };
         // A pause of the whole process is not a long time of overload.
         self.standing = match strain > 1.0 && peak >= LEAST_WINDOW {
-            true => (self.standing + span.min(2 * TICK)).min(ONSET),
+            true => (self.standing + span.min(2 * TICK) * haste).min(ONSET),
             false => self.standing.saturating_sub(span),
         };
         // Nobody is called back to a door that is shut.
-        let least = if self.size.is_some() && now - self.filled <= span { PRESSURE_TARGET } else { 0.0 };
+        let is_shut = self.size.is_some() && now - self.filled <= span;
+        let least = if is_shut { PRESSURE_TARGET * lateness.max(1.0) } else { 0.0 };
         // Writes that are slow while threads are idle wait for a disk, and another node has another.
         self.pressure.steer(if peak >= LEAST_WINDOW { delay.max(save).max(least) } else { 0.0 }, span);
+        if self.crowded_abroad.is_some_and(|said| now - said < CROWDING_KEPT) {
+            self.pressure = Pressure::NONE;
+        }
         let factor = (1.0 + GAIN * (1.0 - strain)).max(1.0 - GAIN);
         self.size = match self.size {
             None if self.standing < ONSET => None,

@@ -240,7 +240,7 @@ async fn a_flood_of_writes_leaves_its_own_sponsors_readers_a_share() {
 #[tokio::test(start_paused = true)]
 async fn late_landings_are_an_overload_sooner_if_the_cores_are_busy() {
     for (late, cores, is_overloaded) in
-        [(40, 1.0, false), (100, 1.0, true), (100, 0.3, false), (400, 0.3, true)]
+        [(25, 1.0, false), (100, 1.0, true), (100, 0.3, false), (400, 0.3, true)]
     {
         let door = Door::new();
         let _places = Vec::from_iter((0..100).map(|_| door.place()));
@@ -251,5 +251,20 @@ async fn late_landings_are_an_overload_sooner_if_the_cores_are_busy() {
             _ = (door.try_enter(Stage::Begun), door.tick());
         }
         assert_eq!(door.has_window(), is_overloaded, "{late} ms at {cores}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn clients_are_sent_away_only_if_other_regions_have_room() {
+    for is_crowded in [false, true] {
+        let door = Door::new();
+        let _places = Vec::from_iter((0..100).map(|_| door.place()));
+        for _ in 0..300 {
+            sleep(PROBE).await;
+            door.note(Queue::Thread, Duration::from_millis(40));
+            door.note_abroad(is_crowded);
+            _ = (door.try_enter(Stage::Begun), door.tick());
+        }
+        assert_eq!((door.has_window(), door.pressure()), (true, if is_crowded { 0 } else { 100 }));
     }
 }

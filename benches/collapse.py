@@ -82,7 +82,9 @@ def step(loads: Loads, rate: int) -> tuple[Capacity, bool]:
     result = loads.run(rate, f"--seconds={STEP}", f"--seed={rate}")
     landed, p99 = result["landed_per_s"], result["p99_ms"]
     held = result["counts"].get("held", 0) / max(1, landed * STEP)
-    print(f"offered {rate}: {landed:.0f} landed, p50 {result['p50_ms']:.0f} ms, p99 {p99:.0f}, {held:.1%} held")
+    print(
+        f"offered {rate}: {landed:.0f} landed, p50 {result['p50_ms']:.0f} ms, p99 {p99:.0f}, {held:.1%} held"
+    )
     return Capacity(rate, held), landed >= 0.95 * rate and p99 < 500
 
 
@@ -189,7 +191,8 @@ def main() -> None:
             rate = find_capacity(loads).rate
     with fresh() as loads:
         capacity = at_capacity(loads, rate)
-        sys.exit(0 if all([SCENES[name](loads, capacity) for name in args.scenes]) else 1)
+        verdicts = [SCENES[name](loads, capacity) for name in args.scenes]
+    sys.exit(0 if all(verdicts) else 1)
 
 
 if __name__ == "__main__":

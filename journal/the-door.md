@@ -1,0 +1,53 @@
+# The door
+
+**Problem.** Offered three times its capacity, a cluster on 32 cores landed 67 to 75% of it, held twice the usual share, and a steady load was not back 10 s later.
+Edits waited between their read and their save, so they grew stale, and deciding them took the cores. The [window](admission-window.md) did not see that queue, as the nodes' own threads were never full.
+
+**Method.** `benches/collapse.py`, with three nodes and the load on the same cores, in the `timing` profile. The earlier check gave the nodes two cores of their own, and passed.
+This one fails 0.5.0 on six cores: 87% landed, 11.4% were held against 3.8%, and the steady load was not back.
+
+## The design
+
+- **The only queue stands before an edit's first read.** Reads of planning, landing and deciding say that they have begun. So does a read that follows at once on one that has got in, and reads that a key makes together get in together.
+  A full client thread begins eight reads a round.
+- **The window also goes by how late landings are,** against the quickest. That sees every stage. The busier the machine's cores are, the less it allows.
+- **The line stands at the node,** for up to 6 s. Booked times to come back rested on a guess of the rate, and are gone. A call whose turn is further off is told so from the age of those that now get in.
+- **Sponsors take turns, and then keys.** A flood of writes joins the line too, where before it left readers 64 calls a second.
+- **No pressure while other regions are overloaded too.** A strained node asks them.
+
+## Results on 32 cores
+
+`peak`, three runs of each, in turns. The host stole up to 23% of the time in some, and the rate that was taken for the capacity then did not hold.
+
+| | Capacity taken | Landed in the burst | Held | Back after |
+|---|---|---|---|---|
+| 0.5's door | 12,500 | 67, 67, 75% | 9.8, 10.3, 10.7%, against 5.3 | Over 10 s |
+| The first version | 12,500; 10,000 in the last | 52, 74, 60% | 15.5, 10.9, 9.9% | Over 10 s |
+| The same, on later code | 14,000 | 62, 41, 63% | 11.1, 16.6, 10.3%, against 6.1 | Over 10 s |
+| The one that was kept | 14,000 | **61, 88, 68%** | 7.2, 6.4, 6.1%, against 6.1 | **6**, 4, 5 s |
+
+**The aim of 90% is missed.** The held share is that of a calm cluster, so conflicts are no longer the cause. With the door shut, a quarter of the cores stay idle, no thread takes over 0.2 of a core, and each node has over 100 threads,
+against 50 when calm. Nodes and load then take about 25 cores, where 12,500 a second hold on 18. We have not found what they wait for.
+The window also begins at all that is in hand, 6,000 to 7,000 calls in the busiest region, and needs 4 to 6 s to come down to 700. The rate is lowest then. Whether 17,000, which did not hold with either version, would hold with no door was not tried.
+
+## What each part gains
+
+Six cores of a busy machine, `peak`, one run each, with a capacity taken as 2,400. Equal runs may differ by a quarter in rate, so only the last two columns say much. All have reads that belong together, but for the last.
+
+| | Landed a second | Held | A landing's median and p99, in ms |
+|---|---|---|---|
+| 60 ms of lateness allowed, an onset of 0.8 s, no pressure | 2,900 | 9.2% | 259; 1,057 |
+| 36 ms and 0.3 s, with pressure | 2,900 | 10.0% | 190; 2,408 |
+| 36 ms and 0.3 s, no pressure | 3,900 | 8.0% | 158; 489 |
+| The same, but a read that follows on another waits again | 2,800 | 7.8% | 175; 1,065 |
+
+`fleet` with the third row's settings landed 137% of 1,500, held 8.5% against 4.2%, and was back in 2 s. The capacities here are too low, and the held share rises with the rate, so neither ratio is fair.
+Another sponsor's p99 went from 230 ms to 264 beside `peak`, and from 226 to 332 beside `fleet`, with the first version. 0.5.0 also passed that scene on six cores, as the capacity leaves it room.
+The sponsors' turns are shown only by the model in the door's tests.
+
+## What failed
+
+- **The first version gained nothing on 32 cores.** Every node's pressure stood at 1, so clients went to other regions and paid a round trip between read and save.
+- **A quickest landing for each nearest region.** In an overload a peer is briefly suspected, and the first landings with the next one, at 348 ms, became the measure. Now the difference of the round trips is subtracted.
+- **Shorter rests** for news and lists did not help `fleet`: 113% and 9.3% held.
+- **Serving the newest first** was not built. It would bring a steady load back sooner, but lets the oldest calls time out.

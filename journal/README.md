@@ -24,6 +24,7 @@ kept up to date, so their figures belong to the commits that they name, and a la
 | [Applying in lanes, and decoding once](applying-in-lanes.md) | The serial limit of a view, and why it still keeps its own text |
 | [From a client's frame to a saved pack](the-nodes-plain-path.md) | Signatures, a lone edit's short way, the tick, and why threads do not work in rounds |
 | [The client's short way](the-clients-short-way.md) | A plain edit without copies or hedges, faster diffs, and why that gains so little |
+| [Moves between files and edits](moves-between-files.md) | Why a second count and not another guess, and how a branch came to decide by main's rules |
 
 ## Version 0.4
 
@@ -102,7 +103,6 @@ These replace what the pages below say on the same subjects.
 | [Driving a claim](driving-a-claim.md) | Landing a whole change in two calls |
 | [A line is the edit that first wrote it](a-line-and-its-writer.md) | What makes two lines the same line |
 | [A cheap conflict](a-cheap-conflict.md) | What a decision used to read, what it reads now, and what was not worth building |
-| [Moves between files and edits](moves-between-files.md) | Why a second count and not another guess, and how a branch came to decide by main's rules |
 | [Counting a decision's lines](counting-a-decisions-lines.md) | Why a keep is refused and not mended, and how seldom |
 | [Bringing a line back only once](reviving-lines.md) | Why two decisions cannot both restore one line |
 | [Deciding only what was seen](deciding-what-was-seen.md) | How `decide` knows what its user was shown |

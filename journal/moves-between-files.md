@@ -72,3 +72,4 @@ two held edits were built on a move, one of them its undo, and `--all` took the 
 
 - A line that is cut from one file and pasted into another in two changes. Only other files' history could show that.
 - On main, a cut by another author than the paster, or one whose gap a later edit has spent.
+- A line that the rival has moved within its file, and a later change has moved on to another. That was the one failure in 900 random stories of three files. The gaps at the rival's other end name that change, so it could be traced too.

@@ -14,4 +14,4 @@ said = C.undo("--author", "A")["said"]
 if not CONTROL:
     C.decide("--keep", B.put(f, "1 x 2 3 4"))
     said = C.undo("--author", "A")["said"]
-verdict("x" not in text("f") or '"x"' in said, said)
+verdict("x" not in text("f") or '"x"' in said.replace("\\", ""), said)

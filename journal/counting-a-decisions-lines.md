@@ -8,7 +8,7 @@ Five scripts showed a lost or doubled line. Two passing scripts played the very 
 
 ## The choice
 
-Every keep and `--all` ends with a count, in `edit/src/count.rs`. Take each text with a letter or a digit. The held author read it B times and wanted it K times. The file has it N times, and the result R times. Unless B is 0,
+Every keep and `--all` ends with a count, in `edit/src/counting/merged_file.rs`. Take each text with a letter or a digit. The held author read it B times and wanted it K times. The file has it N times, and the result R times. Unless B is 0,
 
     min(N, B) - max(0, B - K)  <=  R  <=  max(N, min(B, K)) + max(0, K - B)
 

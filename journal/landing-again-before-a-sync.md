@@ -64,7 +64,7 @@ discard would lose what had been acknowledged. So it stays held, and someone may
 A decision that keeps a held new file makes another file with its bytes. A sync then found the user's file gone from the tree and in the way of the new one.
 It now takes the two for one file if the new one has the same path and bytes, and credits the old.
 
-All of this is in `repo/src/unsynced.rs`, which knows nothing of disks.
+All of this is in `repo/src/copies/unsynced.rs`, which knows nothing of disks.
 
 ## What is left
 

@@ -11,4 +11,4 @@ in the new.
 
 **Cost.** An empty file that is moved alone is deleted and added.
 
-**Test.** [`empty-files-are-no-move.py`](../../checks/bugs/tests/copies/empty-files-are-no-move.py), [`moves.rs`](../../crates/edit/src/moves.rs).
+**Test.** [`empty-files-are-no-move.py`](../../checks/bugs/tests/copies/empty-files-are-no-move.py), [`moves.rs`](../../crates/edit/src/text/renames.rs).

@@ -30,7 +30,7 @@ A stale second land is a plain edit, sent with a plain drop of the first. Somebo
 | Compare open blocks of one author by text | Two equal lines that one key has meant would become one. Not built. |
 | **The land names what it replaces, and a decision pairs their equal runs** | It works in any order, and needs no new format. |
 
-The label is `ogv.replaces`, and the pairing is in `edit/src/twins.rs`. It names edits, and not operations: by operation it would take a line for its equal in another file of the same `--each-file` land, which had landed and was not replaced.
+The label is `ogv.replaces`, and the pairing is in `edit/src/deciding/replaced_lands.rs`. It names edits, and not operations: by operation it would take a line for its equal in another file of the same `--each-file` land, which had landed and was not replaced.
 A decision reads the label only if one key has written a held line's text in two operations. A merge tool is not told of twins, and a third land names only the second.
 
 **Tests.** `stale-land-and-a-keep-double-no-line.py` races. `two-lands-that-are-both-kept-double-no-line.py` has each order with no race.

@@ -6,6 +6,6 @@ Area: Undo
 
 | What happens | Cause | Test, expected to fail |
 |---|---|---|
-| A redone edit is lost, if a second restore came before the first is redone | From reading: `with_finished` in `edit/src/voids.rs` picks one restore, and the other keeps the edit as its target | [`level-0-redone-edit-outlives-a-second-restore.py`](../../checks/bugs/tests/undo/level-0-redone-edit-outlives-a-second-restore.py) |
+| A redone edit is lost, if a second restore came before the first is redone | From reading: `with_finished` in `edit/src/undoing/undone.rs` picks one restore, and the other keeps the edit as its target | [`level-0-redone-edit-outlives-a-second-restore.py`](../../checks/bugs/tests/undo/level-0-redone-edit-outlives-a-second-restore.py) |
 | Undoing a restore brings back a line that stands undone | From reading: it revives what the restore took out, although another undo keeps that line's writer void | [`level-0-undone-line-stays-out-when-a-restore-is-undone.py`](../../checks/bugs/tests/undo/level-0-undone-line-stays-out-when-a-restore-is-undone.py) |
 | Undoing an edit's redo deletes the file | Not traced | [`level-0-file-stays-when-an-edits-redo-is-undone.py`](../../checks/bugs/tests/undo/level-0-file-stays-when-an-edits-redo-is-undone.py) |

@@ -12,6 +12,6 @@ Two sides that made the same move do not clash for it.
 **On the way.** Marking only the edited record was the first idea. Whoever then chose their own side would have had one name twice, since the other name is merged outside the markers.
 A tester of the fix found that a change which both sides had made, such as a cherry-pick, counted as touching the move, so that keeping all doubled it. Only what the mover has not done counts now ([test](../../checks/bugs/tests/git/shared-fix-beside-a-move-is-no-clash.py)).
 
-**Test.** [`merge-puts-no-edit-into-a-swapped-record.py`](../../checks/bugs/tests/copies/merge-puts-no-edit-into-a-swapped-record.py), and one in [`markers.rs`](../../crates/edit/src/markers.rs).
+**Test.** [`merge-puts-no-edit-into-a-swapped-record.py`](../../checks/bugs/tests/copies/merge-puts-no-edit-into-a-swapped-record.py), and one in [`markers.rs`](../../crates/edit/src/text/markers.rs).
 
 **Cost.** Of 602 random swaps or moves against an edit, 33 were merged wrongly and now clash. So do 68 that had merged rightly, all of which a land holds too. The time was not measured.

@@ -16,7 +16,7 @@ The history has several races, which were first taken for the cause. The script 
 | Refuse | The count cannot tell a move from a line that only reads the same. The undo of a runaway author would be refused for one such line. |
 | Count the result, and quote what does not add up | Chosen. A line too many can be seen, and the remark says which. |
 
-**Fix.** `crates/edit/src/lookalikes.rs` is the one count. Main's ledger, a branch's two layings and a three-way merge each sort their lines for it. Its remarks join the account last, since a remark of any other kind means that the undo is partial, which keeps held copies from being dropped.
+**Fix.** `crates/edit/src/counting/lookalikes.rs` is the one count. Main's ledger, a branch's two layings and a three-way merge each sort their lines for it. Its remarks join the account last, since a remark of any other kind means that the undo is partial, which keeps held copies from being dropped.
 
 **Wrong guesses.** That a merged work's undo could be counted from its two sides: those have all the later work of its branch, so a pasted line looked old. That a line which still stands cannot have been moved: an undo of an undo revives the move, and takes the line out in the same step.
 

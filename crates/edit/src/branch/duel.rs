@@ -12,8 +12,8 @@ use ogv_core::{
 use rustc_hash::FxHashMap;
 
 use super::sides::stretches;
-use crate::blend::Blend;
-use crate::line::{Line, LineId, join};
+use crate::deciding::blend::Blend;
+use crate::text::line::{Line, LineId, join};
 use crate::{Change, Draft, diff};
 
 /// The sources of the view. Each line has the first whose version has it.

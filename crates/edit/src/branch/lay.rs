@@ -12,7 +12,7 @@ use rustc_hash::FxHashSet;
 use super::base::{Occupants, note_of, path_of};
 use super::fit::Moves;
 use super::{Base, Branch, LaidFile, Needs, WorkEdit};
-use crate::line::line_ids;
+use crate::text::line::line_ids;
 
 /// A branch over some tree. Any file that it lacks is as that tree has it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

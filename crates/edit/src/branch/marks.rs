@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 use ogv_core::branch::Row;
 use ogv_core::{FileView, Span, split_lines};
 
-use crate::line::line_ids;
 use crate::predict::items;
-use crate::replacement::Replacement;
-use crate::swaps::counts;
+use crate::text::line::line_ids;
+use crate::text::moved_records::counts;
+use crate::text::replacement::Replacement;
 
 /// For each replacement that has only repeated lines in and beside it, the nearest line on each side that is there once.
 pub(super) fn marks_of(view: &FileView, all: &[Replacement]) -> Vec<Row> {

@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashMap;
 
-use crate::line::{Line, is_worded};
+use crate::text::line::{Line, is_worded};
 
 fn is_telling(line: &&Line) -> bool {
     is_worded(&line.text)

@@ -11,13 +11,13 @@ use super::base::{note_of, path_of};
 use super::effect::{effects, is_idle};
 use super::lay::have_same_lines;
 use super::{Base, Laid};
-use crate::diff::diff_distinct;
-use crate::hunks::{FileDraft, replacement};
-use crate::line::{Line, join, lines_of};
+use crate::drafting::hunks::{FileDraft, replacement};
+use crate::drafting::split::Size;
 use crate::predict::{created_by, items};
-use crate::replacement::Replacement;
-use crate::split::Size;
-use crate::swaps::{moved_among, spending};
+use crate::text::diff::diff_distinct;
+use crate::text::line::{Line, join, lines_of};
+use crate::text::moved_records::{moved_among, spending};
+use crate::text::replacement::Replacement;
 use crate::{About, Change, Draft, Sealed, Signer, apply_signed};
 
 /// The most makers that an edit names above its insertions if it must be cut up, as each of its parts names them all.

@@ -12,14 +12,14 @@ use super::lay::have_same_lines;
 use super::moved::miscounted;
 use super::net::differences;
 use super::{Base, Branch, Needs, WorkEdit};
-use crate::line::{
+use crate::counting::lookalikes::Count;
+use crate::counting::tally::balance;
+use crate::deciding::newcomers::{inserted, with_newcomers};
+use crate::text::line::{
     Line, LineId, ending, finished, id_set, ids, is_opaque, is_same_text, join, line_ids, lines_of,
 };
-use crate::lookalikes::Count;
-use crate::merge::{Equal, merge_changes, merge_identified};
-use crate::newcomers::{inserted, with_newcomers};
-use crate::swaps::{takes_in_an_edit, with_moves_joined};
-use crate::tally::balance;
+use crate::text::merge::{Equal, merge_changes, merge_identified};
+use crate::text::moved_records::{takes_in_an_edit, with_moves_joined};
 use crate::{Change, Draft, Grain, Left, diff, is_binary, is_blob, miscounts};
 
 /// A change to one file, as two whole versions of it. `None` is a file that was never created.

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use ogv_core::{Edit, EditId, FileId, OpId};
 
 use super::{Base, Branch, Laid, WorkEdit};
-use crate::line::{id_set, lines_of};
-use crate::lookalikes::Count;
+use crate::counting::lookalikes::Count;
+use crate::text::line::{id_set, lines_of};
 use crate::{Draft, Left};
 
 /// What an undo of some works does to their branch.

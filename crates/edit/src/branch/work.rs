@@ -15,12 +15,12 @@ use super::lay::have_same_lines;
 use super::marks::marks_of;
 use super::sheet::Sheet;
 use super::state::WORK_RECEIPT;
-use crate::draft::blob_of;
-use crate::hunks::{FileDraft, replacement, require_whole};
-use crate::line::{Line, each_line, line_ids, lines_of};
+use crate::drafting::draft::blob_of;
+use crate::drafting::hunks::{FileDraft, replacement, require_whole};
+use crate::drafting::split::Size;
 use crate::predict::places;
-use crate::replacement::{Replacement, window};
-use crate::split::Size;
+use crate::text::line::{Line, each_line, line_ids, lines_of};
+use crate::text::replacement::{Replacement, window};
 use crate::{About, Draft, Sealed, Signer};
 
 /// Where work goes.

@@ -7,7 +7,7 @@ use ogv_edit::Sealed;
 use ogv_edit::branch::Onto;
 
 use super::BranchAt;
-use crate::change::apply_wishes;
+use crate::landing::change::apply_wishes;
 use crate::{Change, Client, Plan, Snapshot};
 
 impl Client {

@@ -12,7 +12,7 @@ use ogv_edit::{Draft, Grain, Loss, Versions};
 use super::at::if_found;
 use super::conflicts::{Contest, opaque};
 use super::{BranchAt, Covered, Stuck};
-use crate::log::no_lines;
+use crate::history::log::no_lines;
 use crate::{Choice, Client, Left, Plan, Seen, Sight, Snapshot, Tool, Wish, rewritten};
 
 /// A keep looks for its rival no further back than so many changes to the file. It then takes the stretch as it is shown.
@@ -57,7 +57,7 @@ impl Client {
         };
         let keeps_the_tree = matches!(choice, Choice::Keep(_)) && kept.is_none();
         if keeps_the_tree && !contest.looks_alike_in(&now.view) {
-            return Err(crate::unseen::kept_side_has_changed(&contest.path()));
+            return Err(crate::deciding::unseen::kept_side_has_changed(&contest.path()));
         }
         let choice = if keeps_the_tree { Choice::Drop } else { choice };
         if !matches!(choice, Choice::Drop) && !contest.looks_alike_in(&now.view) {

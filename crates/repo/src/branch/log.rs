@@ -9,8 +9,8 @@ use ogv_edit::branch::conflict_id;
 
 use super::BranchAt;
 use super::at::{edits_of, if_found};
-use crate::log::no_lines;
-use crate::told::what;
+use crate::history::explained::what;
+use crate::history::log::no_lines;
 use crate::{Snapshot, Stream, Telling, ToldEdit, Tracer};
 
 impl BranchAt {

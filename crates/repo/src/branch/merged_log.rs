@@ -7,7 +7,7 @@ use ogv_core::api::{LogFilter, Merged, OpKind, Summary, Target};
 use ogv_core::{EditId, Result};
 
 use super::at::if_found;
-use crate::log::no_lines;
+use crate::history::log::no_lines;
 use crate::{Snapshot, Stream};
 
 impl Snapshot {

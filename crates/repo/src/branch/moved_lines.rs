@@ -9,8 +9,8 @@ use ogv_edit::{Draft, Step};
 
 use super::conflicts::Contest;
 use crate::Snapshot;
-use crate::moved_lines::{step, work_of};
-use crate::trace::Tracer;
+use crate::deciding::moved_lines::{step, work_of};
+use crate::history::trace::Tracer;
 
 impl Snapshot {
     /// Refuses a decision that loses or doubles a line which has been moved between files. It reads nothing for a

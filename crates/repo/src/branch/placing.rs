@@ -11,7 +11,7 @@ use ogv_edit::branch::{Sides, WorkEdit};
 use super::at::if_found;
 use super::pick::Changes;
 use super::renewed::Renewals;
-use crate::log::no_lines;
+use crate::history::log::no_lines;
 use crate::{Left, Snapshot};
 
 /// How many files of a directory are asked where they are.

@@ -10,7 +10,7 @@ use ogv_edit::{Draft, Loss, Treatment};
 
 use super::BranchAt;
 use super::conflicts::{Contest, is_idle};
-use crate::dropped::writes_anew;
+use crate::deciding::settled_how::writes_anew;
 use crate::report::Contender;
 use crate::{Choice, Client, Plan};
 

@@ -7,7 +7,7 @@ use ogv_edit::branch::{LaidFile, conflict_id};
 use super::BranchAt;
 use super::conflicts::Contest;
 use super::tree::as_wanted;
-use crate::log::no_lines;
+use crate::history::log::no_lines;
 use crate::{Client, Landed, Outcome};
 
 /// What a decision closes: a file's stuck edits, or with none, its wait for a path.

@@ -6,7 +6,7 @@ use ogv_core::{FileId, FileView, RepoPath, Result, Token, fail};
 use ogv_edit::{Draft, diff_lines, first_disturbed, is_binary};
 
 use super::conflicts::{Contest, opaque};
-use crate::copy_merge::may_undo_work;
+use crate::deciding::copy_merge::may_undo_work;
 use crate::{Choice, Seen, Sight, Snapshot};
 
 impl Contest {

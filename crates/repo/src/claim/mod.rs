@@ -8,9 +8,9 @@ use ogv_core::{Body, ClaimKind, Code, Error, FileId, OpId, Result, Step, fail};
 use ogv_edit::{About, Sealed};
 use tokio::time::Instant;
 
-use crate::attempt::Attempts;
-use crate::land::{Sent, with_receipts};
-use crate::outcome::ReadBack;
+use crate::landing::attempt::Attempts;
+use crate::landing::land::{Sent, with_receipts};
+use crate::landing::outcome::ReadBack;
 use crate::{Client, Plan, Standing, wrong_reply};
 
 /// How often a change's stale files are made again before it is left to be held.

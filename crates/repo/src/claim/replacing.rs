@@ -9,8 +9,8 @@ use ogv_core::api::{Driving, Saving, Target};
 use ogv_core::{Edit, Fate, FileId, FileView, OpId, Result, Wanted};
 
 use super::unconfirmed;
-use crate::recall::WITHDRAWAL;
-use crate::unsynced::is_kept_out;
+use crate::copies::recall::WITHDRAWAL;
+use crate::copies::unsynced::is_kept_out;
 use crate::{Client, HeldEdits, Parcel, Withdrawal};
 
 impl Parcel {

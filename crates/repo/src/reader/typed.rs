@@ -8,7 +8,7 @@ use encoding_rs::{BIG5, EUC_KR, Encoding, GBK, SHIFT_JIS};
 use ogv_core::{FileView, Mode, Result, fail, split_lines};
 use ogv_edit::{BYTE_ORDER_MARK, diff_lines, is_binary};
 
-use crate::wish::{Wish, is_word};
+use crate::landing::wish::{Wish, is_word};
 
 /// UTF-16 has no NUL if its text has no Latin letters and no line ends.
 pub fn is_shown_as_text(view: &FileView) -> bool {

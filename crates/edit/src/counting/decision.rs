@@ -1,0 +1,252 @@
+//! [Counts](crate::counting::merged_file) the lines that a decision on main would leave.
+//!
+//! A view has the file as it is now, and only the contested stretches as they were. As a rule that shows enough. Where it
+//! does not, the draft is left with a [`Recount`].
+
+use ogv_core::{Contender, Cut, EditId, FileId, FileView, Position, RepoPath, Result, split_lines};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::Draft;
+use crate::counting::merged_file::{Count, Miscount, counted, counted_lines};
+use crate::counting::tally::balance;
+use crate::deciding::contest::{copied_lines, sides, subjects};
+use crate::deciding::held_versions::{families, versions_of};
+use crate::drafting::rewrite::Rewrite;
+use crate::moves::blocks::Blocks;
+use crate::moves::signs::Sign;
+use crate::predict::items;
+use crate::text::line::{Line, LineId, each_line, is_worded, line_ids};
+use crate::text::line_set::LineSet;
+use crate::text::sieve::Sieve;
+
+/// The texts that add up only if the file had them often enough, or seldom enough, when some edits were made.
+#[derive(Clone, Debug)]
+pub struct Recount {
+    pub file: FileId,
+    /// Those edits.
+    pub edits: Vec<EditId>,
+    /// A cut from just before their rivals. An edit says how far its author had read only to within a second, and what
+    /// came in between is as good as read.
+    pub before_rivals: Cut,
+    path: RepoPath,
+    /// The lines that go although no side of theirs has them. An edit that an undo holds again is signed after those.
+    unseen: FxHashSet<LineId>,
+    /// In the order of their texts. Each has the least that was `read`.
+    counts: Vec<(Vec<u8>, Count)>,
+}
+
+impl Recount {
+    /// Refuses the decision unless it adds up, given the file as the authors of those edits had `read` it.
+    pub fn check(&self, read: &FileView) -> Result<()> {
+        let mut found = FxHashMap::from_iter(self.counts.iter().map(|(text, _)| (&text[..], 0)));
+        for line in
+            each_line(read, &read.lines).filter(|it| it.id().is_none_or(|id| !self.unseen.contains(&id)))
+        {
+            found.get_mut(counted(&line.text)).into_iter().for_each(|count| *count += 1);
+        }
+        let fault = |(text, count): &(Vec<u8>, Count)| {
+            Count { read: count.read.max(found[&text[..]]), ..*count }.fault(text)
+        };
+        self.counts.iter().find_map(fault).map_or(Ok(()), |it| Err(it.refusal(&self.path)))
+    }
+}
+
+/// The parties to a decision in one file.
+pub(crate) struct Parties<'p, 'a> {
+    /// The held edits whose sides it takes. None is built on another.
+    pub taken: &'p [&'a Contender],
+    /// The edits that were made on the version which it starts from.
+    pub first: Vec<&'a Contender>,
+    pub rivals: &'p [&'a Contender],
+}
+
+impl Draft {
+    /// Refuses a `rewrite` that loses or doubles a line. Where the view cannot tell, it adds a [`Recount`].
+    pub(crate) fn count_lines<'a>(&mut self, rewrite: &Rewrite<'a>, parties: &Parties<'_, 'a>) -> Result<()> {
+        let view = rewrite.view;
+        if self.deciding.is_routine
+            && let Some(fault) = moved_by_both(rewrite, parties)
+        {
+            return Err(fault.refusal(&view.last_entry.path));
+        }
+        if !self.findings.moves.is_empty() {
+            let versions = versions_of(view, parties.taken, |_| true)?;
+            let copies = FxHashSet::from_iter(parties.taken.iter().flat_map(|it| copied_lines(view, it)));
+            let wanted = versions.iter().flat_map(|it| balance(&it.base, &it.lines));
+            self.deciding
+                .tally
+                .add(view, wanted, rewrite.balance(), |it| it.id().is_some_and(|id| copies.contains(&id)));
+        }
+        let mut counts = self.in_doubt(rewrite, parties)?;
+        if counts.is_empty() {
+            return Ok(());
+        }
+        let bases = || parties.taken.iter().flat_map(|it| sides(it)).map(|it| &it.base);
+        let mut unseen = FxHashSet::from_iter(rewrite.removed()?.into_iter().filter_map(Line::id));
+        bases().flat_map(|it| line_ids(view, it)).for_each(|id| _ = unseen.remove(&id));
+        // A base may have a line that a rival wrote or kept, if a later rival has widened its stretch.
+        let rivals = parties.rivals.iter().map(|it| view.source(it.source).edit);
+        let rivals = FxHashSet::from_iter(rivals.chain(subjects(view, parties.rivals)));
+        let is_old = |id: &LineId| !unseen.contains(id) && !rivals.contains(&id.0);
+        // Or one that a third author has written there since.
+        let signed = parties.taken.iter().map(|it| view.source(it.source).stamp).max().unwrap_or(u64::MAX);
+        let mut read = FxHashMap::<Vec<u8>, FxHashSet<LineId>>::default();
+        let shown = bases().flat_map(|it| each_line(view, it)).chain(removed_by(view, parties.rivals));
+        for line in shown.filter(|it| it.origin.is_some_and(|(writer, _)| writer.stamp <= signed)) {
+            if counts.contains_key(counted(&line.text)) {
+                read.entry(counted(&line.text).to_vec()).or_default().extend(line.id().filter(is_old));
+            }
+        }
+        // Whoever saw one line of an edit saw the others.
+        let seen = bases().flat_map(|it| &it.origins).map(|run| run.edit).chain([0]);
+        let seen = FxHashSet::from_iter(
+            seen.map(|it| view.source(it)).filter(|it| it.stamp <= signed).map(|it| it.edit),
+        );
+        // Unless an edit under theirs had removed one, or it was out of the file just then. Whoever has brought it back
+        // has made both gaps beside it.
+        let is_on_the_tree = parties.taken.iter().all(|it| it.builds_on.is_empty());
+        let makers = Vec::from_iter(items(&view.gaps).map(|(maker, _)| view.source(maker).edit));
+        let has_stood =
+            |at: usize| is_on_the_tree && makers.iter().skip(at).take(2).any(|it| seen.contains(it));
+        let (sieve, file) = (Sieve::of(counts.keys().copied()), split_lines(&view.lines.text));
+        for (at, text) in file.map(counted).enumerate().filter(|(_, text)| sieve.may_have(text)) {
+            if let Some((count, _)) = counts.get_mut(text) {
+                count.now += 1;
+                let old = rewrite
+                    .standing
+                    .at(at)
+                    .id()
+                    .filter(|id| seen.contains(&id.0) && is_old(id) && has_stood(at));
+                read.entry(text.to_vec()).or_default().extend(old);
+            }
+        }
+        let mut counts = Vec::from_iter(counts.into_iter().map(|(text, (count, more))| {
+            let (read, merged) =
+                (read.get(text).map_or(0, |it| it.len()), count.now.saturating_add_signed(more));
+            (text.to_vec(), Count { read, merged, ..count })
+        }));
+        counts.sort_by(|a, b| a.0.cmp(&b.0));
+        // That more of a text was read can excuse a gain, and never a loss.
+        counts.retain(|(text, it)| it.merged < it.now || it.read == 0 || it.fault(text).is_some());
+        if !counts.is_empty() {
+            let blocks = blocks_of(rewrite, parties)?;
+            for (text, count) in &mut counts {
+                let mut signs = self.findings.moves.brought().filter(|it| it.0 == text);
+                count.is_in_blocks = blocks.have(text) && signs.all(|it| it.1 == Sign::Mixed);
+            }
+            counts.retain(|(_, count)| !count.is_common());
+        }
+        let fault = |(text, count): &(Vec<u8>, Count)| {
+            count.fault(text).filter(|it| self.deciding.is_routine || it.is_lost && !count.is_in_blocks)
+        };
+        let path = view.last_entry.path.clone();
+        if let Some(fault) = counts.iter().find_map(fault) {
+            return Err(fault.refusal(&path));
+        }
+        if !counts.is_empty() && !self.deciding.is_routine {
+            let edits = parties.first.iter().map(|it| view.source(it.source).edit).collect();
+            let places = parties.rivals.iter().map(|it| view.source(it.source).receipt.position);
+            let cuts =
+                places.map(|at| Cut::from_iter([Position { number: at.number.saturating_sub(1), ..at }]));
+            let before_rivals = cuts.reduce(|all, next| all.meet(&next)).unwrap_or_default();
+            self.deciding.recounts.push(Recount {
+                file: view.file,
+                edits,
+                before_rivals,
+                path,
+                unseen,
+                counts,
+            });
+        }
+        Ok(())
+    }
+
+    /// The texts whose number a rewrite changes by more than the taken sides do, each with that change. But a rival's
+    /// line may go, unless a line like it has been removed.
+    fn in_doubt<'r, 'a>(
+        &self,
+        rewrite: &'r Rewrite<'a>,
+        parties: &Parties<'_, 'a>,
+    ) -> Result<FxHashMap<&'r [u8], (Count, isize)>> {
+        let mut counts = FxHashMap::<_, (Count, isize)>::default();
+        // A merge of words writes lines that no side has.
+        let is_counted = |line: &Line| line.origin.is_some() && is_worded(counted(&line.text));
+        for (line, more) in rewrite.balance().filter(|(line, _)| is_counted(line)) {
+            counts.entry(counted(&line.text)).or_default().1 += more;
+        }
+        let mut placed =
+            FxHashSet::from_iter(parties.rivals.iter().flat_map(|it| copied_lines(rewrite.view, it)));
+        // An edit that is held again had its lines placed by a decision, but that has been undone.
+        if parties.taken.iter().all(|it| it.settles.is_empty()) {
+            let subjects = FxHashSet::from_iter(subjects(rewrite.view, parties.rivals));
+            placed.retain(|id| !subjects.contains(&id.0));
+        }
+        // A race can put a lost decision's subject in the tree after all.
+        let rivals =
+            FxHashSet::from_iter(parties.rivals.iter().map(|it| rewrite.view.source(it.source).edit));
+        let offered = parties.taken.iter().flat_map(|it| copied_lines(rewrite.view, it));
+        placed.extend(offered.filter(|id| rivals.contains(&id.0)));
+        // Edits that are built on one held edit each show its changes, and may take back different parts of them.
+        for family in families(rewrite.view, parties.taken) {
+            let (versions, mut own) =
+                (versions_of(rewrite.view, &family, |_| true)?, FxHashMap::<_, isize>::default());
+            for (lines, more) in versions.iter().flat_map(|it| [(&it.base, -1), (&it.lines, 1)]) {
+                lines.iter().for_each(|line| *own.entry(counted(&line.text)).or_default() += more);
+            }
+            for version in versions.iter().filter(|_| !placed.is_empty()) {
+                let shared = &version.difference()[0] & &placed;
+                for line in version.lines.iter().filter(|it| it.id().is_some_and(|id| shared.contains(&id))) {
+                    own.entry(counted(&line.text)).and_modify(|more| *more -= 1);
+                    counts.get_mut(counted(&line.text)).into_iter().for_each(|(count, _)| count.shared += 1);
+                }
+            }
+            for (text, more) in own {
+                counts.get_mut(text).into_iter().for_each(|(count, _)| count.change_by(more));
+            }
+        }
+        let all = parties.taken.iter().chain(parties.rivals).flat_map(|it| sides(it));
+        let moved = self.findings.moves.brought().map(|(text, _)| counted(text));
+        let old =
+            FxHashSet::from_iter(all.flat_map(|it| split_lines(&it.base.text)).map(counted).chain(moved));
+        counts.retain(|text, (count, more)| match usize::try_from(*more) {
+            Ok(more) => more > count.added,
+            Err(_) => more.unsigned_abs() > count.removed && old.contains(text),
+        });
+        Ok(counts)
+    }
+}
+
+/// A line that a taken edit moves, and that a change to several files has taken out of this one. That may have moved it too.
+fn moved_by_both<'a>(rewrite: &Rewrite<'a>, parties: &Parties<'_, 'a>) -> Option<Miscount> {
+    let (view, wide) = (rewrite.view, Vec::from_iter(parties.rivals.iter().copied().filter(|it| it.claimed)));
+    let gone = FxHashSet::from_iter(removed_by(view, &wide).filter(|it| is_worded(&it.text)));
+    let own = removed_by(view, parties.taken).filter(|it| gone.contains(it));
+    let own = FxHashSet::from_iter(own.map(|it| counted(&it.text).to_vec()));
+    let is_there = |text: &[u8]| split_lines(&view.lines.text).any(|it| counted(it) == text);
+    let mut coming = rewrite.balance().filter(|(_, more)| *more > 0).map(|(line, _)| counted(&line.text));
+    let text = coming.find(|text| own.contains(*text) && !is_there(text))?;
+    Some(Miscount { text: text.to_vec(), is_lost: false })
+}
+
+/// Of the contenders' changes, and of all that has happened in the stretches which the taken ones replace.
+fn blocks_of<'r, 'a>(rewrite: &'r Rewrite<'a>, parties: &Parties<'_, 'a>) -> Result<Blocks<'r>> {
+    let (mut blocks, mut since, mut places) = (Blocks::default(), Vec::new(), FxHashSet::default());
+    for edit in parties.taken.iter().chain(parties.rivals) {
+        let stretches = sides(edit).iter().map(|it| [&it.base, &it.lines].map(|it| counted_lines(&it.text)));
+        blocks.add(&Vec::from_iter(stretches));
+    }
+    for side in parties.taken.iter().flat_map(|it| sides(it)).filter(|it| places.insert(&it.at)) {
+        let now = rewrite.now(&side.at)?.iter().map(|line| counted(&line.text));
+        since.push([counted_lines(&side.base.text), now.collect()]);
+    }
+    blocks.add(&since);
+    Ok(blocks)
+}
+
+/// The lines that some rivals have removed. A decision removes only other contenders' lines.
+fn removed_by<'a>(view: &'a FileView, rivals: &[&'a Contender]) -> impl Iterator<Item = Line<'a>> {
+    rivals.iter().filter(|it| it.settles.is_empty()).flat_map(|it| sides(it)).flat_map(move |side| {
+        let stay = LineSet::from_iter(line_ids(view, &side.lines));
+        each_line(view, &side.base).filter(move |line| line.id().is_some_and(|id| !stay.contains(&id)))
+    })
+}

@@ -1,0 +1,10 @@
+//! Which lines an edit has moved. An edit says only what it removes and adds.
+
+pub(crate) mod across_files;
+pub(crate) mod blocks;
+pub(crate) mod changed_texts;
+pub(crate) mod in_decision;
+pub(crate) mod in_undo;
+pub(crate) mod movers;
+pub(crate) mod reorder;
+pub(crate) mod signs;

@@ -1,0 +1,128 @@
+//! Reads `.ogvrules`, and makes entries of a plan's insertions into lists.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ogv_core::api::Target;
+use ogv_core::{Code, EditId, Error, FileId, RepoPath, Result, Wanted};
+use tokio::time::Instant;
+
+use crate::rules::{RULES_BYTES, RULES_PATH, Rules};
+use crate::{Landed, Left, Plan, Snapshot};
+
+/// How long a client goes by the rules that it has read, unless an insertion turns out to be stale.
+const KNOWN: Duration = Duration::from_secs(60);
+/// The same for one that is signed for another to send.
+const FRESH: Duration = Duration::from_secs(2);
+
+impl Plan {
+    /// An undo or a bot puts lines back where they were, and has to hear if that has changed.
+    fn follows_rules(&self) -> bool {
+        self.intent == crate::landing::plan::Intent::Change
+    }
+}
+
+impl Snapshot {
+    /// The repository's rules, as they were at most two seconds ago.
+    #[ogv_core::boxed]
+    pub async fn rules(&self) -> Result<Arc<Rules>> {
+        self.rules_within(FRESH).await
+    }
+
+    async fn rules_within(&self, age: Duration) -> Result<Arc<Rules>> {
+        match self.known.rules.within(age) {
+            Some(rules) => Ok(rules),
+            None => Ok(self.known.rules.set(Box::pin(self.live().on_main().read_rules()).await?.0)),
+        }
+    }
+
+    /// Reads the rules, if the plan depends on them and this session has not done so lately.
+    pub(crate) async fn know_rules(&self, plan: &Plan) -> Result<()> {
+        match self.known.rules.within(KNOWN) {
+            Some(_) => Ok(()),
+            None => self.know_fresh_rules(plan).await,
+        }
+    }
+
+    pub(crate) async fn know_fresh_rules(&self, plan: &Plan) -> Result<()> {
+        self.know_rules_within(plan, FRESH).await
+    }
+
+    /// If the rules are out of reach, it goes by those that it read last. At worst an insertion then contends as in
+    /// any other file.
+    async fn know_rules_within(&self, plan: &Plan, age: Duration) -> Result<()> {
+        let failed_at = &self.known.rules.failed_at;
+        let has_just_failed = failed_at.lock().is_some_and(|it| it.elapsed() < FRESH);
+        if plan.follows_rules() && plan.draft.depends_on_rules() && !has_just_failed {
+            match Box::pin(self.rules_within(age)).await {
+                Err(error) if error.retryable() => *failed_at.lock() = Some(Instant::now()),
+                read => _ = read?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes entries of a plan's insertions in lists, by the rules that this session read last.
+    pub(crate) fn enter_lists(&self, plan: &mut Plan) -> Result<()> {
+        let rules = self.known.rules.within(Duration::MAX).filter(|_| plan.follows_rules());
+        rules.map_or(Ok(()), |rules| plan.draft.enter_lists(|path| rules.keeps_all(path)))
+    }
+
+    /// Reads each list in which a plan has an entry between two lines, and has that follow them. If the lists are out
+    /// of reach, the entries land as they were made.
+    pub(crate) async fn place_entries(&self, plan: &mut Plan) -> Result<()> {
+        let lists = Vec::from_iter(plan.views.values().filter(|it| plan.draft.enters_between_lines(it.file)));
+        if lists.is_empty() {
+            return Ok(());
+        }
+        let reads = lists.iter().map(|it| (Target::File(it.file), Wanted::default())).collect();
+        match Box::pin(self.live().read_all(reads)).await {
+            Err(error) if error.retryable() || matches!(error.code, Code::NotFound | Code::TooLarge) => {}
+            now => lists.iter().zip(now?).for_each(|(then, now)| plan.draft.follow_neighbours(then, &now)),
+        }
+        Ok(())
+    }
+
+    /// Whether the plan has an insertion of which a rule that this session has not read yet would make an entry.
+    pub(crate) fn may_miss_a_rule(&self, plan: &Plan) -> bool {
+        plan.follows_rules() && !unlisted(plan).is_empty()
+    }
+
+    /// Reads the rules again, and gives the files in which that has made entries.
+    pub(crate) async fn enter_new_lists(&self, plan: &mut Plan) -> Result<BTreeSet<FileId>> {
+        let before = unlisted(plan);
+        self.know_rules_within(plan, Duration::ZERO).await?;
+        self.enter_lists(plan)?;
+        Ok(&before - &unlisted(plan))
+    }
+
+    #[ogv_core::boxed]
+    pub async fn read_rules(&self) -> Result<(Rules, Vec<Left>)> {
+        let start = Wanted { lines: Some(0..RULES_BYTES as u32 + 1), ..Wanted::default() };
+        match self.read(Target::Path(RULES_PATH.into()), start).await {
+            Ok(view) => Ok(Rules::parse(&view.lines.text)),
+            Err(Error { code: Code::NotFound | Code::Invalid | Code::TooLarge, .. }) => {
+                Ok(Default::default())
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Tells whoever has changed the rules of each line that has no effect. Nobody else would notice.
+    pub(crate) async fn check_rules(&self, landed: &mut Landed) {
+        let is_rules = |path: &RepoPath| path.as_bytes() == RULES_PATH.as_bytes();
+        if landed.files.iter().any(|file| is_rules(&file.path) && !file.is_held())
+            && let Ok((rules, faults)) = Box::pin(self.read_rules()).await
+        {
+            self.known.rules.set(rules);
+            landed.left.extend(faults);
+        }
+    }
+}
+
+/// The files that a plan only adds to, and not by an entry.
+fn unlisted(plan: &Plan) -> BTreeSet<FileId> {
+    let plain = plan.draft.edits().filter(|edit| !edit.hunks().is_empty() && !edit.is_entry());
+    plain.map(|edit| edit.file(EditId::default())).filter(|&file| plan.draft.only_inserts(file)).collect()
+}

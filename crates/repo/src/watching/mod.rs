@@ -1,0 +1,7 @@
+//! What happens from one cut to the next, for those who wait on it.
+
+pub(crate) mod compare;
+pub(crate) mod deadline;
+pub(crate) mod own_edits;
+pub(crate) mod setbacks;
+pub(crate) mod watch;

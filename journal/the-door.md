@@ -51,3 +51,4 @@ The sponsors' turns are shown only by the model in the door's tests.
 - **A quickest landing for each nearest region.** In an overload a peer is briefly suspected, and the first landings with the next one, at 348 ms, became the measure. Now the difference of the round trips is subtracted.
 - **Shorter rests** for news and lists did not help `fleet`: 113% and 9.3% held.
 - **Serving the newest first** was not built. It would bring a steady load back sooner, but lets the oldest calls time out.
+- **The simulator's overload makes calls wait, but hardly refuses any,** as clients leave the one node. Overloading every node made its tests run for over 150 s, and was dropped. The checks on real processes overload every node.

@@ -6,6 +6,8 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
+from ..overload import NoOverload, overloaded
+from .access import GaveUp, ogv_environment
 from .cluster import Cluster
 from .layouts import Layouts
 from .probe import Probe
@@ -17,6 +19,7 @@ STAND_IN_TAKES_S = 3
 """A copy that dies within about a second of a cut is outside the promise."""
 GIVING_UP_TAKES_S = 6
 """A node leaves a group out of `latest` after 5 s of silence."""
+OVERLOAD_S = 4
 
 
 class Faults:
@@ -118,6 +121,18 @@ class Faults:
         time.sleep(GIVING_UP_TAKES_S)
         self.probe.ask_for_latest(self._urls(self.names))
         return fault
+
+    def overload(self) -> Json:
+        """A client that is no part of the load must still be able to write."""
+        cluster = self.cluster
+        nodes, env = list(cluster.nodes.values()), ogv_environment(cluster.scratch)
+        try:
+            with overloaded(cluster.ogv, nodes, cluster.status, env):
+                time.sleep(OVERLOAD_S)
+                self.probe.require(self._urls(self.names), reads=False, writes=True)
+        except NoOverload as trouble:
+            raise GaveUp(str(trouble)) from None
+        return {"nodes": []}
 
     def kill_then_cut(self) -> Json:
         """With regional placement, the node may hold a copy, for which another then stands in."""
@@ -241,6 +256,7 @@ KINDS: dict[str, Callable[[Faults], Json]] = {
     "no-majority": Faults.no_majority,
     "cut-then-wipe": Faults.cut_then_wipe,
     "kill-then-cut": Faults.kill_then_cut,
+    "overload": Faults.overload,
     "behead": Faults.behead,
     "rebalance": lambda faults: faults.layouts.rebalance(),
     "grow": lambda faults: faults.layouts.grow(),

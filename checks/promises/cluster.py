@@ -15,11 +15,30 @@ from multiprocessing.synchronize import Event as Flag
 from pathlib import Path
 from typing import Any
 
+from ..overload import overloaded
 from .record import Event, Log, now
 
 REGIONS = ("east", "west", "north")
-FAULTS = ("kill", "pause", "freeze", "wipe", "roll-back", "no-majority", "kill-all", "cut", "long-cut")
-SECONDS = {"pause": (2, 4), "freeze": (8, 11), "kill-all": (1, 4), "cut": (6, 9), "long-cut": (16, 20)}
+FAULTS = (
+    "kill",
+    "pause",
+    "freeze",
+    "wipe",
+    "roll-back",
+    "no-majority",
+    "kill-all",
+    "cut",
+    "long-cut",
+    "overload",
+)
+SECONDS = {
+    "pause": (2, 4),
+    "freeze": (8, 11),
+    "kill-all": (1, 4),
+    "cut": (6, 9),
+    "long-cut": (16, 20),
+    "overload": (8, 10),
+}
 PATIENCE = 60  # Seconds for which one call is retried, and for which nodes may take to be ready.
 
 
@@ -166,11 +185,24 @@ class Cluster:
         self.site.parted.clear()
         return event
 
+    def overload(self, seconds: float) -> Event:
+        def status() -> list[Event]:
+            return list(self.site.cli("cluster", "status", self.dir)["nodes"])
+
+        began = now()
+        with overloaded(self.site.binary, self.site.nodes, status, os.environ):
+            start = now()
+            time.sleep(seconds)
+            names = [node["name"] for node in self.site.nodes]
+            return self.log.note("fault", name="overload", began=began, start=start, hit=names, paused=False)
+
     def harm(self, fault: str, status: list[Event]) -> Event:
         """Makes one fault and undoes it. The fault was surely in force from `start` until the event's time."""
         seconds = self.dice.uniform(*SECONDS.get(fault, (4, 6)))
         if fault.endswith("cut"):
             return self.cut(fault, seconds)
+        if fault == "overload":
+            return self.overload(seconds)
         hit, began = self.victims(fault, status), now()
         if fault == "roll-back":
             self.signal(hit, signal.SIGSTOP)

@@ -10,6 +10,7 @@ mod history;
 mod looking;
 mod network;
 mod orders;
+mod overload;
 mod panics;
 mod process;
 mod reviewer;

@@ -59,6 +59,7 @@ pub fn play(world: &mut World, cast: Cast) -> Result<Vec<Pack>> {
         Cast::Users => world.rng.gen_bool(0.3).into(),
         Cast::Reviewers => 0,
     };
+    let keys = Vec::from_iter(agents.iter().map(|agent| agent.client.signer().key.public()));
     let start = |(it, agent)| match it < untidy {
         true => world.spawn(it % admins.len(), Agent::work(agent, longest_rest)),
         false if cast == Cast::Reviewers => {
@@ -78,6 +79,7 @@ pub fn play(world: &mut World, cast: Cast) -> Result<Vec<Pack>> {
     let (calm, idle) = if cast != Cast::Untidy { (2000, IDLE) } else { (0, 0) };
     world.run_for(calm);
     nemesis.strike(world)?;
+    world.perhaps_overload(&keys);
     if cast != Cast::Untidy {
         world.perhaps_cut_for_long()?;
     }

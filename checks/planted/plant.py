@@ -31,8 +31,8 @@ pub fn planted(bug: &str) -> bool {
 """
 
 
-def plant() -> None:
-    """Only files that differ are written, so a second run builds little."""
+def planted_files() -> dict[str, bytes]:
+    """The tree, with every bug in it."""
     listed = subprocess.check_output(["git", "ls-files", "-z"], cwd=ROOT, text=True).split("\0")[:-1]
     files = {name: (ROOT / name).read_bytes() for name in listed}
     files["crates/core/src/lib.rs"] += SWITCH.encode()
@@ -43,6 +43,12 @@ def plant() -> None:
             if len(parts) != 2:
                 sys.exit(f"{bug}: {file} has {old!r} {len(parts) - 1} times; bring bugs.toml up to date")
             files[f"crates/{file}"] = new.replace("OLD", old).replace("BUG", switch).join(parts).encode()
+    return files
+
+
+def plant() -> None:
+    """Only files that differ are written, so a second run builds little."""
+    files = planted_files()
     for path in COPY.glob("crates/**/*.rs"):
         if str(path.relative_to(COPY)) not in files:
             path.unlink()

@@ -17,9 +17,9 @@ class NoAnswer(Exception):
     """Ends a step. Whether the refusal was proper is for the checks to say."""
 
 
-def creation(mark: str, sizes: dict[str, int]) -> tuple[Json, Json]:
+def creation(mark: str, sizes: dict[str, int], first_part: int = 0) -> tuple[Json, Json]:
     """The wish for new files of these many lines, and its effects."""
-    texts = {path: lines_of(mark, part, sizes[path]) for part, path in enumerate(sorted(sizes))}
+    texts = {path: lines_of(mark, part, sizes[path]) for part, path in enumerate(sorted(sizes), first_part)}
     wish = {"create": [{"path": path, "text": "".join(lines)} for path, lines in texts.items()]}
     effects = {
         f"new.{index}": {"adds": [*lines, claim(path)], "removes": [], "text": "".join(lines)}

@@ -6,11 +6,11 @@ import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 
-from .access import Api, Shell, Target
-from .agent import Agent, NoAnswer
+from .access import Api, GaveUp, Shell, Target
+from .agent import Agent, NoAnswer, creation
 from .author import Author
 from .outsider import Outsider
 from .person import Person
@@ -101,16 +101,18 @@ class Load:
     def _found(self, api: Api) -> str:
         urls, project = self.target.urls, self.project
         token = api.insist(urls, "latest", {}, None, self.patience)["token"]
-        sizes = project.first_paths()
-        founder = Agent(api, project, token, urls[0], "founder")
-        for _ in range(20):
-            try:
-                operations = founder.draft_creation("founder-0", sizes)
-                break
-            except NoAnswer:
+        founder, operations = Agent(api, project, token, urls[0], "founder"), []
+        # Files that are created together would share a node. Their lines have one mark, as a ledger's must.
+        for number, (path, size) in enumerate(project.first_paths().items()):
+            for _ in range(20):
+                with suppress(NoAnswer):
+                    operations += founder.draft(f"founder-{number}", *creation("founder-0", {path: size}, number))
+                    project.ids[path] = f"{operations[-1]['id']}.0"
+                    break
                 time.sleep(0.5)
+            else:
+                raise GaveUp(f"no node drafts {path}")
         saved = api.insist(urls, "operations", {"after": token}, {"operations": operations}, self.patience)
-        project.ids = {path: f"{operations[-1]['id']}.{index}" for index, path in enumerate(sorted(sizes))}
         project.reads.append(("digest", {}, saved["token"]))
         api.close()
         return str(saved["token"])

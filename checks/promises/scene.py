@@ -17,6 +17,9 @@ from .formats import join
 from .looks import describe, look, look_over_http
 from .record import Event, markers, short
 
+BIRTHS = 4
+"""A scene's first files come from so many changes, as those that are created together share a node."""
+
 
 class Scene:
     """Every request is noted as an intent before it is sent, under the message that it will carry."""
@@ -41,9 +44,11 @@ class Scene:
 
     def begin(self, files: int, lines: int, suffix: str = "") -> None:
         parts = [Part(f"{self.home}/f{n}{suffix}", None, self.lines(lines)) for n in range(files)]
-        ack = self.land(Python(self.dice.choice(self.actors), self.home), Change(parts))
-        if not ack or ack["held"] is not False:
-            raise Failed("not_set_up", "a node has voided the scene's first change", True)
+        founder = Python(self.dice.choice(self.actors), self.home)
+        for birth in range(min(files, BIRTHS)):
+            ack = self.land(founder, Change(parts[birth::BIRTHS]))
+            if not ack or ack["held"] is not False:
+                raise Failed("not_set_up", "a node has voided one of the scene's first changes", True)
         self.done.clear()
         self.meet()
 

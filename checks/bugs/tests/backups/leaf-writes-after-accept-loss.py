@@ -19,7 +19,7 @@ cluster, seats, leaves = Cluster([2, 2, 1]), ["east-1", "west-1", "north-1"], ["
 ada, programs = cluster.client("ada"), [Http(cluster, "bob", leaf) for leaf in leaves]
 all(cluster.status()[leaf]["group"] is None for leaf in leaves) or unset("those are no leaves")
 cli("cluster", "upgrade", cluster.dir)
-ada.land(*(ogv.create(f"{side}{n}", "old\n") for side in "ab" for n in range(PAIRS)), message="start")
+create_apart(ada, {f"{side}{n}": "old\n" for side in "ab" for n in range(PAIRS)})
 change = programs[0].draft(
     grant={"key": Ed25519PrivateKey.generate().public_key().public_bytes_raw().hex(), "name": "helper"}
 )

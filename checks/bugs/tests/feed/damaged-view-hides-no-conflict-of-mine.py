@@ -11,7 +11,7 @@ from storelab import *
 c = Cluster((2, 1, 1))
 c.key("bob", "--expires", "1h")
 admin, bob, paths = ogv.connect(c.url()), c.client("bob"), [f"f{n}" for n in range(16)]
-admin.land(*(ogv.create(it, "old\n") for it in paths), message="Start")
+create_apart(admin, {it: "old\n" for it in paths})
 for file in bob.at(bob.latest()).read_many(paths):
     admin.land(admin.read(file.path).write("admin\n"), message="Edit")
     bob.land(file.write("bob\n"), message="Edit").held or unset("Bob's edit landed")

@@ -6,7 +6,7 @@ from storelab import *
 
 c = Cluster(each=[3, 1, 1], placement="regional", proxied=True)
 ada = c.client("ada", timeout=30)
-ada.land(*(ogv.create(name, "old\n") for name in "ab"), message="start")
+create_apart(ada, {name: "old\n" for name in "ab"})
 edits = [ada.read(name).write("new\n") for name in "ab"]
 clients = [c.client(f"ada{n}", timeout=30) for n in range(16)]  # Only some ask east-1 first.
 c.wires.blocked |= {(node, "east-1") for node in c.names}

@@ -5,7 +5,7 @@ from storelab import *
 
 c = Cluster(each=[3, 1, 1], placement="regional")
 admin = c.client("founder", "west-1", timeout=20)
-admin.land(*(ogv.create(name, "old\n") for name in "ab"), message="start")
+create_apart(admin, {name: "old\n" for name in "ab"})
 ada = c.client("ada", timeout=20)
 ada.land(ogv.create("first", ""), message="at home")
 until(lambda: admin.latest() and admin.complete and admin.find("first"), 30) or unset("west lacks it")

@@ -27,7 +27,7 @@ options = ["--nodes", "9", "--placement", "regional", "--round-trips", "400,400,
 urls = {node["region"]: node["url"] for node in cluster_up("c", *options)}
 cli("key", "new", f"{ROOT}/west.key", "--name", "west", "--agent", "--url", urls["east"])
 east, west = ogv.connect(urls["east"], timeout=15), ogv.connect(urls["west"], key=f"{ROOT}/west.key")
-west.land(ogv.create("a", "1\n"), ogv.create("b", "1\n"), message="Start")
+create_apart(west, {"a": "1\n", "b": "1\n"})
 is_cut = threading.Event()
 threading.Thread(target=keep_changing, daemon=True).start()
 time.sleep(3)

@@ -135,7 +135,8 @@ impl Service {
     }
 
     async fn answer_here(&self, key: PublicKey, request: &Request) -> Result<Response> {
-        let live = self.views.any()?;
+        let live =
+            self.views.any().map_err(|starting| self.store.check_founded().err().unwrap_or(starting))?;
         self.check_not_closed(key, &request.call)?;
         let caller = self.as_rescuer(&live, key, self.keys.authenticate(&live, key).await);
         // A key that has stopped working may still ask whether its last writes were saved.

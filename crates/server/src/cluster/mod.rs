@@ -7,6 +7,7 @@ mod hosts;
 mod local;
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 pub(crate) use faults::Faults;
@@ -14,7 +15,7 @@ pub use found::{Founding, Origin, Runner};
 pub use hosts::{Host, check_distinct};
 pub use local::Running;
 use ogv_core::{Grant, Hash, NodeInfo, SignedLayout, fail};
-use ogv_net::{Authority, Pin, Url};
+use ogv_net::{Authority, Pin, Tls, Url};
 use serde::{Deserialize, Serialize};
 
 use crate::config::{CONFIG, LAYOUT, SECRETS, Secrets};
@@ -81,6 +82,11 @@ impl ClusterDir {
 
     pub fn url(&self, node: &NodeInfo) -> Url {
         Url { pin: Some(self.pin), address: node.address.clone() }
+    }
+
+    /// How a client reaches the nodes' addresses.
+    pub fn network(&self) -> Arc<Tls> {
+        Arc::new(Tls::client(self.pin))
     }
 
     /// Every node's URL, with commas between them.

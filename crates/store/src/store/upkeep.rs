@@ -133,13 +133,14 @@ impl Store {
         groups.into_iter().for_each(|group| self.step(group, Input::Tick));
     }
 
-    fn check_founded(&self) -> Result<()> {
+    /// Fails while a seat of this node waits for an admin to say what its empty disk is.
+    pub fn check_founded(&self) -> Result<()> {
         if self.state.lock().replicas.values().any(|it| it.lacks_founding()) {
             fail!(
                 Unavailable,
-                "this node's disk is empty, and so is that of each holder of its replica group within reach. Mount the volumes \
-                 and restart, or start the other holders. Only if the cluster is new or those disks are gone for good, stop each \
-                 seat, run `ogv node FOLDER --new-disk` there once, and start it again"
+                "no disk within reach has this node's replica group, and most of its seats' disks are not marked as new";
+                "mount the volumes and restart, or start the other holders. Only if the cluster is new or those disks are gone \
+                 for good, stop each seat, run its `ogv node FOLDER [--data DIR]` once with `--new-disk`, and start it again"
             );
         }
         Ok(())

@@ -1,19 +1,27 @@
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::PathBuf;
+use std::slice::from_ref;
+use std::time::Duration;
 
 use anyhow::Result;
+use futures::future::join_all;
 use indicatif::HumanBytes;
+use ogv_client::{Client, Options};
 use ogv_core::api::{Health, NodeStatus};
-use ogv_core::{Layout, NodeId, fail};
+use ogv_core::{Code, Error, Layout, NodeId, NodeInfo, fail};
+use ogv_server::ClusterDir;
 use serde_json::json;
 
 use crate::context::Context;
 use crate::output::{Out, Safe, style};
 
+/// How long each node has to say why it does not serve.
+const ASKING: Duration = Duration::from_secs(2);
+
 /// Show each node's health, lag and alarms
 ///
-/// It exits with 0 if any node answers, unless you give `--check`.
+/// It exits with 0 if any node answers, unless you give `--check`. If none does, it tells why for each node of DIR.
 #[derive(clap::Args)]
 pub struct Args {
     /// A cluster's directory [default: the cluster at --url]
@@ -24,7 +32,12 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
-    let client = super::connect(args.dir.as_deref(), cx).await?;
+    let client = match (super::connect(args.dir.as_deref(), cx).await, &args.dir) {
+        (Err(error), Some(dir)) if is_unavailable(&error) => {
+            return Err(why_none_serves(&ClusterDir::open(dir)?, cx).await?.map_or(error, Into::into));
+        }
+        (client, _) => client?,
+    };
     let (layout, mut statuses) = (&client.cluster().layout().layout, client.status().await?);
     statuses.retain(|status| usize::from(status.node.0) < layout.nodes.len());
     super::outlive::explain(layout);
@@ -46,6 +59,31 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     });
     let value = json!({"placement": layout.placement, "outlives": super::outlive::in_force(layout), "layout_version": layout.version, "nodes": Vec::from_iter(described)});
     cx.print(&value, |out| table(out, layout, &statuses))
+}
+
+fn is_unavailable(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<Error>().is_some_and(|it| it.code == Code::Unavailable)
+}
+
+/// A node that is starting can check no key, and so gives no status. This has what each of several says as it refuses.
+async fn why_none_serves(cluster: &ClusterDir, cx: &Context) -> Result<Option<Error>> {
+    let (key, nodes) = (cx.secret_key()?, cluster.nodes());
+    let ask = async |node: &&NodeInfo| {
+        let options = Options { timeout: ASKING, ..Options::default() };
+        let refusal = Client::connect(cluster.network(), from_ref(&node.address), key.clone(), options).await;
+        refusal.err().map(|it| Error { message: it.message.replace(&node.address, "its address"), ..it })
+    };
+    let Some(refusals) = Option::<Vec<_>>::from_iter(join_all(nodes.iter().map(ask)).await) else {
+        return Ok(None);
+    };
+    let mut by_cause = BTreeMap::<String, Vec<&str>>::new();
+    for (node, refusal) in nodes.iter().zip(refusals) {
+        by_cause.entry(refusal.to_string()).or_default().push(&node.name);
+    }
+    let causes =
+        Vec::from_iter(by_cause.iter().map(|(cause, names)| format!("{}: {cause}", names.join(", "))));
+    Ok((nodes.len() > 1)
+        .then(|| Error::new(Code::Unavailable, format!("no node serves.\n{}", causes.join("\n")))))
 }
 
 fn hubs_of_leaves(layout: &Layout) -> BTreeMap<NodeId, NodeId> {

@@ -9,6 +9,8 @@ Area: Backups
 **Fix.** Only an admin's word founds a group: `ogv node --new-disk` marks a data directory and exits, and a group begins on most seats' marks. Any other empty disk waits for a holder that knows of that beginning.
 The mark is on the volume, so it is missing just when the volume is. `serve` and `cluster up` make it as they create the repository, and `plan` does not, since a copy of the folder would carry it.
 
+A mark that was made before the volume was mounted stayed beneath it, and founded the group again at a late mount. So `--new-disk` also writes the mark's random number into the node's folder, and an older mark then counts for nothing.
+
 **The first fix was wrong,** and took two rounds. Each node noted a saved pack in its folder, `saved.toml` (`1cd1b3a1`, `f17ccd9f`). That kept the guess, and only added evidence against it, so each place without the evidence was a hole:
 the group's first write, a leaf that did not wait for its hub's note, a read-only folder, a fresh copy of the folders, the first start after 0.5, and a group that had saved nothing. The note, and the wait for it on the way of every write, are gone.
 
@@ -22,8 +24,9 @@ the group's first write, a leaf that did not wait for its hub's note, a read-onl
 | Take a client's token as proof | Tokens are not signed, so any reader could stop the cluster's writes. |
 
 **Test.** `crates/store/tests/store/founding.rs`, and in `checks/bugs/tests/backups`: `seats-that-start-before-their-volumes-take-no-writes.py`, `seats-with-fresh-folders-take-no-write-on-empty-disks.py`, `emptied-server-is-founded-again-only-if-asked.py`,
-`server-that-has-saved-nothing-takes-no-write-on-an-empty-disk.py`, `seat-with-a-read-only-folder-founds-nothing-unasked.py` and `token-of-lost-disks-gets-no-empty-tree.py`.
+`server-that-has-saved-nothing-takes-no-write-on-an-empty-disk.py`, `seat-with-a-read-only-folder-founds-nothing-unasked.py`, `mark-beneath-a-mount-founds-nothing.py` and `token-of-lost-disks-gets-no-empty-tree.py`.
 
 **Cost.** One more step when a machine is set up.
 
-**What is left.** Seats on their mount points beside a holder that has the packs copy from it, as lost disks do. Mounting most seats' volumes after that is putting back old disks, which is beyond the promise.
+**What is left.** Seats on their mount points beside a holder that has the packs copy from it, as lost disks do. Mounting most seats' volumes after that is putting back old disks, and loses what only they have saved (`two-late-volumes-lose-no-write.py`).
+Leaves that a rebalance seats while they run on their mount points found their group with no mark, and its packs then raise the alarm of a loss. To ask for marks in both cases would end that, and a lost region would then need a person.

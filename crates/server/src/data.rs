@@ -1,6 +1,6 @@
 //! A data directory belongs to one node of one cluster, and to one process at a time.
 
-use std::fs::{File, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::files;
 
 pub const OWNER: &str = "owner.toml";
-/// An empty file, which no start of a node writes.
+/// No start of a node writes it. The node's folder has a copy of the newest, if it can be written.
 const NEW_DISK: &str = "new-disk";
 /// A process that is ending may close thousands of connections before it lets go of the directory.
 const LOCK_WAIT: Duration = Duration::from_secs(2);
@@ -58,8 +58,21 @@ pub fn call_new(directory: &Path, layout: &Layout, id: NodeId) -> Result<()> {
     files::write(&directory.join(NEW_DISK), &[])
 }
 
-pub fn is_called_new(directory: &Path) -> Result<bool> {
-    Ok(directory.join(NEW_DISK).try_exists()?)
+/// The same for a node that has a `folder`, and may have had another directory called new. That mark no longer counts, as it
+/// may be on the mount point beneath this volume.
+pub fn call_new_instead(directory: &Path, folder: &Path, layout: &Layout, id: NodeId) -> Result<()> {
+    let _claim = claim(directory, layout, id)?;
+    files::write(&folder.join(NEW_DISK), format!("{:016x}\n", rand::random::<u64>()).as_bytes()).ok();
+    files::write(&directory.join(NEW_DISK), &mark_in(folder).unwrap_or_default())
+}
+
+fn mark_in(directory: &Path) -> Option<Vec<u8>> {
+    fs::read(directory.join(NEW_DISK)).ok()
+}
+
+pub fn is_called_new(directory: &Path, folder: &Path) -> Result<bool> {
+    Ok(directory.join(NEW_DISK).try_exists()?
+        && mark_in(folder).is_none_or(|newest| mark_in(directory) == Some(newest)))
 }
 
 /// Whether a node has ever run on this directory. It keeps its layout there from its first start.

@@ -70,7 +70,7 @@ impl Server {
                 .context("the grant in secrets.toml is damaged")?
                 .map(Into::into),
             disk: Arc::new(RealDisk::anchored(&config.data, data::OWNER)?),
-            is_new_disk: data::is_called_new(&config.data)?,
+            is_new_disk: data::is_called_new(&config.data, &config.folder)?,
             network: if config.local { Arc::new(faults.clone()) } else { tls },
             seed: rand::random(),
             tuning,
@@ -105,7 +105,7 @@ impl Server {
 /// Makes the data directory this node's, as one on which a group may be founded, and starts nothing.
 pub fn take_new_disk(config: &Config) -> Result<()> {
     let layout = files::read_layout(&config.folder.join(LAYOUT))?.layout;
-    data::call_new(&config.data, &layout, node_named(&layout, &config.name)?)
+    data::call_new_instead(&config.data, &config.folder, &layout, node_named(&layout, &config.name)?)
 }
 
 /// Tries again while what it needs is held by a process that may be dying.

@@ -61,7 +61,11 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     if args.new_disk {
         ogv_server::take_new_disk(&config)?;
         return cx.print(&json!({"data": config.data.to_string_lossy()}), |out| {
-            Ok(writeln!(out, "The disk is this node's. Start it without --new-disk.")?)
+            Ok(writeln!(
+                out,
+                "{} is marked as a new disk. Start the node on it, without --new-disk.",
+                config.data.display()
+            )?)
         });
     }
     match ogv_server::run_until_stopped(config, async |server| announce(server, cx)).await? {}

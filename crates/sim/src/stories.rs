@@ -297,7 +297,12 @@ fn a_change_that_was_passed_to_several_nodes_is_not_refused_on_the_word_of_one()
     [0, 1, 3].into_iter().for_each(|node| world.block(NodeId(node), NodeId(4)));
     let mut draft = creating("a");
     draft.create(Entry { path: "b".into(), mode: Mode::File }, "text\n").unwrap();
-    let told = world.wait(1, async move { Ok(client.send(&client.seal(draft, "")?).await.map(drop)) });
+    // Those are slow, so the home gets a copy whichever node is asked first.
+    [2, 5].into_iter().for_each(|node| world.process(NodeId(node)).unwrap().is_paused = true);
+    let sending = world.spawn(1, async move { Ok(client.send(&client.seal(draft, "")?).await.map(drop)) });
+    world.run_for(1000);
+    [2, 5].into_iter().for_each(|node| world.process(NodeId(node)).unwrap().is_paused = false);
+    let told = world.finish("the change", sending).unwrap();
 
     world.run_for(3000);
     let reader = clients[0].clone();

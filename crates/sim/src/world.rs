@@ -209,8 +209,9 @@ impl World {
 
     /// Starts a node unless it runs. Its configuration may hold any layout that knows of it.
     pub fn start(&mut self, id: NodeId) -> Result<()> {
-        let Machine { site, pid: None, disk, .. } = self.machine(id) else { return Ok(()) };
-        let (site, disk) = (*site, disk.clone());
+        let Machine { site, pid: None, disk, harm, .. } = self.machine(id) else { return Ok(()) };
+        // Nobody marks a disk that replaces a lost one.
+        let (site, disk, is_new_disk) = (*site, disk.clone(), *harm != Some(Harm::Forgot));
         disk.set_faults(self.sound_disk);
         let pid = self.new_process(site);
         let (born, began) =
@@ -220,7 +221,7 @@ impl World {
         let grant = ogv_core::Body::Grant(ogv_node::node_grant(&self.genesis.id.0));
         let grant = Operation::new(self.genesis.id, self.genesis.id, 0, grant, &[]);
         let config = ogv_node::Config {
-            is_new_disk: true,
+            is_new_disk,
             id,
             layout: (*layouts.choose(&mut self.rng).expect("the node is in a layout")).clone(),
             secret: self.genesis.id.0,

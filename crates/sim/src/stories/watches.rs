@@ -124,6 +124,34 @@ fn in_a_large_region_a_watcher_asks_a_hub_and_hears_all_while_that_is_away() {
 }
 
 #[test]
+fn in_a_large_region_a_watcher_hears_all_while_its_mailbox_moves() {
+    let mut scene = Scene::on(30);
+    scene.watch();
+    let (home, group) = (scene.home, scene.world.layout().seat_of(scene.home).unwrap());
+    let leaves = scene.world.layout().leaves("r0", &scene.world.layout().hubs("r0"));
+    let changes: [&dyn Fn(&mut ogv_core::Layout); 3] = [
+        &|layout| layout.spread_shards_with(&[home], &BTreeSet::new()),
+        &|layout| layout.groups[group].retired = true,
+        // The region is then a small one.
+        &|layout| layout.spread_shards_with(&[home, leaves[0], leaves[1]], &BTreeSet::new()),
+    ];
+    for (number, change) in changes.into_iter().enumerate() {
+        let mut layout = scene.world.layout().clone();
+        layout.version += 1;
+        change(&mut layout);
+        let (next, admin) = (layout.sign(&scene.world.admin), scene.writer.clone());
+        scene.world.layouts.push(next.clone());
+        let before = scene.hold_edits();
+        scene.world.spawn(1, async move { admin.set_layout(next).await.unwrap() });
+        for _ in 0..4 {
+            assert!(scene.hears_of_new_edits(5000) && scene.hears(&before, 0), "change {number}");
+        }
+        scene.world.run_for(3000);
+    }
+    assert_ne!(scene.busy_with("notices"), [home]);
+}
+
+#[test]
 fn a_watcher_hears_all_while_any_node_of_its_region_is_away_and_then_comes_home() {
     for (struck, is_frozen) in
         [0, 3, 6].into_iter().flat_map(|node| [(NodeId(node), false), (NodeId(node), true)])

@@ -106,7 +106,9 @@ class Load:
         for number, (path, size) in enumerate(project.first_paths().items()):
             for _ in range(20):
                 with suppress(NoAnswer):
-                    operations += founder.draft(f"founder-{number}", *creation("founder-0", {path: size}, number))
+                    operations += founder.draft(
+                        f"founder-{number}", *creation("founder-0", {path: size}, number)
+                    )
                     project.ids[path] = f"{operations[-1]['id']}.0"
                     break
                 time.sleep(0.5)

@@ -15,7 +15,9 @@ for node in c.names:
     os.rename(c.data(node), ROOT / f"volume-{node}")
     os.rename(ROOT / f"beneath-{node}", c.data(node))
 c.start(*c.names)
-until(lambda: all(c.health(it) == "ready" or c.metrics(it).get("alarms") for it in c.names), 40) or unset("no start")
+until(lambda: all(c.health(it) == "ready" or c.metrics(it).get("alarms") for it in c.names), 40) or unset(
+    "no start"
+)
 put("files/second", "text\n")
 written = execute("import", "files", "--url", c.url(), "--timeout", "5")
 verdict(written.returncode == 75, written.returncode, written.stderr)

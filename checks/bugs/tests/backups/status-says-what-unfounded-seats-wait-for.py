@@ -6,7 +6,9 @@ from storelab import *
 c = Cluster(start=False)
 for node in "east-1", "west-1":
     spawn(OGV, "node", f"{c.dir}/nodes/{node}", stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-until(lambda: all(c.metrics(it).get("alarms") for it in ("east-1", "west-1")), 40) or unset("there is no alarm")
+until(lambda: all(c.metrics(it).get("alarms") for it in ("east-1", "west-1")), 40) or unset(
+    "there is no alarm"
+)
 status = execute("cluster", "status", c.dir, "--timeout", "3")
 listing = execute("ls", "--url", c.url(), "--timeout", "3")
 said = lambda node: next((line for line in status.stderr.splitlines() if node in line), "")

@@ -11,7 +11,9 @@ c.kill(*late)
 for node in late:
     os.rename(c.data(node), ROOT / f"volume-{node}")
 c.start(*late)
-until(lambda: all(c.health(it) == "ready" or c.metrics(it).get("alarms") for it in late), 40) or unset("no start")
+until(lambda: all(c.health(it) == "ready" or c.metrics(it).get("alarms") for it in late), 40) or unset(
+    "no start"
+)
 CONTROL or c.kill("north-1")
 put("files/second", "text\n")
 execute("import", "files", "--url", c.url(), "--timeout", "10").returncode and verdict(True, "it is refused")

@@ -94,6 +94,10 @@ def first_token(history):
     return history.calls("latest")[0]["answer"]["token"]
 
 
+def first_edit(history):
+    return next(change for change in history.changes if change["client"] != "founder")
+
+
 def last_read(history, kind):
     return next(e for e in history.final_calls("file") if f"/{kind}/" in e["answer"]["place"]["path"])
 
@@ -131,7 +135,7 @@ def a_passing_fault_is_called_final(history, events):
 @lie("saved")
 def an_acknowledged_operation_is_lost(history, events):
     for pack in history.events("pack"):
-        pack["ops"] = [each for each in pack["ops"] if each["op"] != history.changes[1]["op"]]
+        pack["ops"] = [each for each in pack["ops"] if each["op"] != first_edit(history)["op"]]
 
 
 @lie("tokens_last")
@@ -158,7 +162,7 @@ def an_operation_appears_that_nobody_sent(history, events):
 
 @lie("ancestors_first")
 def a_pack_does_not_rest_on_a_parent(history, events):
-    history.events("pack")[0]["ops"][0]["parents"] = [history.changes[1]["op"]]
+    history.events("pack")[0]["ops"][0]["parents"] = [first_edit(history)["op"]]
 
 
 @lie("never_older")
@@ -319,7 +323,7 @@ def read_back_of(history, op):
 
 @lie("own_edit_has_a_fate")
 def an_acknowledged_edit_is_withdrawn(history, events):
-    read_back_of(history, history.changes[1]["op"])["answer"]["fates"][0]["fate"] = "withdrawn"
+    read_back_of(history, first_edit(history)["op"])["answer"]["fates"][0]["fate"] = "withdrawn"
 
 
 @lie("own_edit_has_a_fate")
@@ -397,7 +401,7 @@ def a_held_edit_is_called_a_repeat(history, events):
 
 @lie("nothing_dropped")
 def an_edit_is_settled_by_no_decision(history, events):
-    fate(history, "journal", "settled")["by"] = f"{history.changes[1]['op']}.0"
+    fate(history, "journal", "settled")["by"] = f"{first_edit(history)['op']}.0"
 
 
 @lie("nothing_dropped")

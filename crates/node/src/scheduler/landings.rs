@@ -2,6 +2,9 @@
 //!
 //! A landing is a small write with its read-back. Its time has the queues of all its stages, those of other nodes too, and
 //! it is the time in which other edits grow stale. It is late by as much as it takes longer than the quickest did lately.
+//!
+//! Calls need not be the cause: it may be a slow disk, a longer way, or another program. A window then only lowers the rate.
+//! So lateness is excused once it has lasted although fewer land than did before the window.
 
 use std::time::Duration;
 
@@ -21,14 +24,19 @@ pub struct Landings {
     /// How many end in a second, and the most that did lately.
     rate: f64,
     best: f64,
-    /// For how long they have been late although the window lets few through.
+    /// How many did over the last seconds without a window.
+    calm_rate: f64,
+    /// The seconds by which they lately took longer than the quickest, and how many of those are excused.
+    excess: f64,
+    excused: f64,
+    /// For how long they have mostly been late although the window lets few through.
     in_vain: Duration,
     lateness: f64,
 }
 
 impl Landings {
     pub fn new(now: Instant) -> Self {
-        let (noted, detour, rate, best, in_vain, lateness) = Default::default();
+        let (noted, detour, rate, best, calm_rate, excess, excused, in_vain, lateness) = Default::default();
         Self {
             noted,
             judged: now,
@@ -37,6 +45,9 @@ impl Landings {
             period: now,
             rate,
             best,
+            calm_rate,
+            excess,
+            excused,
             in_vain,
             lateness,
         }
@@ -57,6 +68,9 @@ impl Landings {
         self.judged = now;
         self.rate = (self.rate * LANDINGS_SMOOTHING + count) / (LANDINGS_SMOOTHING + kept);
         self.best = self.rate.max(self.best * (-span.div_duration_f64(QUICKEST_KEPT)).exp());
+        if !has_window {
+            self.calm_rate = (self.calm_rate * CALM_SMOOTHING + count) / (CALM_SMOOTHING + kept);
+        }
         self.lateness = 0.0;
         if count < FEWEST_LANDINGS {
             return 0.0;
@@ -68,19 +82,28 @@ impl Landings {
         }
         let (mean, [new, old]) = (seconds / count, &mut self.quickest);
         *new = new.min(mean);
+        let quickest = new.min(*old);
+        let excess = (mean - quickest - self.detour.as_secs_f64()).max(0.0);
+        self.excess = (self.excess * LANDINGS_SMOOTHING + excess * kept) / (LANDINGS_SMOOTHING + kept);
         let part = ((busy - BUSY_CORES.start()) / (BUSY_CORES.end() - BUSY_CORES.start())).clamp(0.0, 1.0);
+        let allowed = (LATENESS.end() - part * (LATENESS.end() - LATENESS.start())).max(SPREAD * quickest);
         // Nodes feel each other's queues. If all allowed the same, the one that felt them most would be left with nothing.
-        let slowed = (self.best / self.rate).min(MOST_SLOWED);
-        let allowed = slowed * (LATENESS.end() - part * (LATENESS.end() - LATENESS.start()));
-        self.lateness = (mean - new.min(*old) - self.detour.as_secs_f64()).max(0.0) / allowed;
-
-        let is_in_vain = has_window && self.lateness > 1.0 && self.rate < FEW_THROUGH * self.best;
-        self.in_vain = if is_in_vain { self.in_vain + span } else { Duration::ZERO };
-        // Then calls are not the cause. It may be a slow disk, a longer way, or another program.
-        if self.in_vain >= IN_VAIN {
-            (*new, *old, self.lateness) = (mean, mean, 0.0);
-        }
+        let allowed = allowed * (self.best / self.rate).min(MOST_SLOWED);
+        self.excuse(has_window && self.excess > allowed + self.excused, span);
+        self.lateness = excess / (allowed + self.excused);
         self.lateness
+    }
+
+    /// An excuse lasts for as long as its cause.
+    fn excuse(&mut self, is_throttling: bool, span: Duration) {
+        let is_in_vain = is_throttling && self.rate < (FEWER * self.calm_rate).max(FEW_THROUGH * self.best);
+        self.in_vain = if is_in_vain { self.in_vain + span } else { self.in_vain.saturating_sub(span) };
+        let needed = EXCUSE * self.excess;
+        if self.in_vain >= IN_VAIN {
+            (self.excused, self.in_vain) = (needed, Duration::ZERO);
+        }
+        let faded = self.excused * (-span.div_duration_f64(EXCUSE_KEPT)).exp();
+        self.excused = self.excused.min(needed.max(faded));
     }
 }
 
@@ -123,9 +146,25 @@ mod tests {
     }
 
     #[test]
-    fn lateness_that_fewer_calls_do_not_mend_is_soon_taken_as_it_is() {
-        let mut scene = Scene::calm();
-        assert!(scene.after(1, 20, 500, true) > 1.0);
-        assert!(scene.after(4, 20, 500, true) < 0.01);
+    fn lateness_that_fewer_calls_do_not_mend_is_excused_for_as_long_as_it_lasts() {
+        for count in [20, 75] {
+            let mut scene = Scene::calm();
+            scene.after(10, 100, 70, false);
+            assert!(scene.after(1, count, 500, true) > 1.0);
+            assert!(scene.after(1, count, 500, true) < 0.6);
+            // A slow disk is uneven, and its quickest landings must not become the measure.
+            for ms in [300, 650, 500].repeat(40) {
+                assert!(scene.after(1, 100, ms, false) < 1.0);
+            }
+            scene.after(20, 100, 70, false);
+            assert!(scene.after(1, 200, 150, false) > 1.0);
+        }
+    }
+
+    #[test]
+    fn landings_that_are_slow_at_best_may_vary_more() {
+        let mut scene = Scene(Landings::new(Instant::now()), Instant::now());
+        scene.after(5, 100, 400, false);
+        assert!(scene.after(1, 100, 500, false) < 1.0 && scene.after(1, 100, 700, false) > 1.0);
     }
 }

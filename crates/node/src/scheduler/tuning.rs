@@ -53,9 +53,17 @@ pub const BUSY_CORES: RangeInclusive<f64> = 0.45..=0.75;
 pub const MOST_SLOWED: f64 = 1.4;
 /// Its rate is averaged over about this many seconds.
 pub const LANDINGS_SMOOTHING: f64 = 0.5;
-/// If landings are still too late after this long at under this share of the best rate, the window cannot mend that.
-pub const IN_VAIN: Duration = Duration::from_secs(3);
+/// They may always be late by this share of the quickest's time, as slow ones vary more.
+pub const SPREAD: f64 = 1.0 / 3.0;
+/// The window cannot mend landings that have mostly been too late for this long while their rate was under these shares:
+/// of that before the window, which is averaged over about so many seconds, or of the best.
+pub const IN_VAIN: Duration = Duration::from_millis(1000);
+pub const FEWER: f64 = 0.85;
+pub const CALM_SMOOTHING: f64 = 4.0;
 pub const FEW_THROUGH: f64 = 0.4;
+/// So many times their lateness is then excused. Once less would do, that fades over this long.
+pub const EXCUSE: f64 = 2.0;
+pub const EXCUSE_KEPT: Duration = Duration::from_secs(4);
 /// The quickest are remembered for one to two such periods, and the best rate fades over one.
 pub const QUICKEST_KEPT: Duration = Duration::from_secs(30);
 /// Fewer landings say nothing, and none counts for longer than this.

@@ -10,7 +10,7 @@ use ogv_core::PublicKey;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
-use crate::scheduler::tuning::{BEGUN_IN_A_ROW, MOST_TOGETHER, TOGETHER};
+use crate::scheduler::tuning::{BEGUN_IN_A_ROW, MOST_STEPS_TOGETHER, MOST_TOGETHER, TOGETHER};
 
 /// Whose turn a call takes.
 #[derive(Clone, Copy, Debug)]
@@ -18,6 +18,8 @@ pub struct Party {
     /// The person for whom `key` acts.
     pub sponsor: PublicKey,
     pub key: PublicKey,
+    /// It is a sweep exactly at a cut, and so one of the many steps of a job such as a checkout.
+    pub is_step: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -48,12 +50,18 @@ struct Sponsor {
 struct Keys {
     turns: BTreeMap<(Time, u64), PublicKey>,
     /// A call that has given up stays until its key's turn, which the key so keeps if it comes back in time.
-    calls: FxHashMap<PublicKey, VecDeque<(Time, oneshot::Sender<()>)>>,
+    calls: FxHashMap<PublicKey, VecDeque<Waiter>>,
     numbered: u64,
     /// So many more calls have got in with the first of the present turn.
     together: u32,
     /// The newest turn that has been taken. An old call that comes late goes first, and says nothing of the line's length.
     reached: Option<Time>,
+}
+
+struct Waiter {
+    born: Time,
+    is_step: bool,
+    call: oneshot::Sender<()>,
 }
 
 impl Line {
@@ -67,7 +75,7 @@ impl Line {
         let Some(keys) = self.sponsors.get(&party.sponsor).map(|it| &it.stages[stage as usize]) else {
             return Duration::ZERO;
         };
-        let own = keys.calls.get(&party.key).and_then(VecDeque::front).map(|(born, _)| *born);
+        let own = keys.calls.get(&party.key).and_then(VecDeque::front).map(|it| it.born);
         keys.head().into_iter().chain(own).min().map_or(Duration::ZERO, |head| between(head, born))
     }
 
@@ -86,7 +94,7 @@ impl Line {
         if !keys.calls.contains_key(&party.key) {
             keys.queue(party.key, born);
         }
-        keys.calls.entry(party.key).or_default().push_back((born, call));
+        keys.calls.entry(party.key).or_default().push_back(Waiter { born, is_step: party.is_step, call });
         called
     }
 
@@ -126,7 +134,7 @@ impl Keys {
     }
 
     fn next_born(&self) -> Option<Time> {
-        self.calls.get(self.turns.first_key_value()?.1)?.front().map(|(born, _)| *born)
+        self.calls.get(self.turns.first_key_value()?.1)?.front().map(|it| it.born)
     }
 
     fn queue(&mut self, key: PublicKey, since: Time) {
@@ -139,14 +147,16 @@ impl Keys {
             self.reached = self.reached.max(Some(time));
             let calls = self.calls.get_mut(&key).expect("whoever has a turn waits");
             let called = std::iter::from_fn(|| calls.pop_front())
-                .find_map(|(born, call)| call.send(()).ok().map(|()| born));
-            match calls.front().map(|(born, _)| *born) {
+                .find_map(|it| it.call.send(()).ok().map(|()| (it.born, it.is_step)));
+            // One edit may rest on two reads, and the first answer would age while the second waited. The last of a job's
+            // steps would time out if each took a turn.
+            let belong_together = |(born, is_step), next: &Waiter| match is_step && next.is_step {
+                true => self.together < MOST_STEPS_TOGETHER,
+                false => between(born, next.born) < TOGETHER && self.together < MOST_TOGETHER,
+            };
+            match calls.front() {
                 None => (_, self.together) = (self.calls.remove(&key), 0),
-                // One edit may rest on both, and the first answer would age while the second waited.
-                Some(next)
-                    if called.is_some_and(|born| between(born, next) < TOGETHER)
-                        && self.together < MOST_TOGETHER =>
-                {
+                Some(next) if called.is_some_and(|called| belong_together(called, next)) => {
                     self.together += 1;
                     self.turns.insert(turn, key);
                 }
@@ -176,7 +186,11 @@ mod tests {
         let mut line = Line::default();
         let mut waiting =
             Vec::from_iter(calls.iter().zip((0..).step_by(10_000)).map(|(&(sponsor, key, stage), born)| {
-                line.join(Party { sponsor: PublicKey([sponsor; 32]), key: PublicKey([key; 32]) }, stage, born)
+                line.join(
+                    Party { sponsor: PublicKey([sponsor; 32]), key: PublicKey([key; 32]), is_step: false },
+                    stage,
+                    born,
+                )
             }));
         let next =
             || line.call(1_000_000).and_then(|_| waiting.iter_mut().position(|it| it.try_recv().is_ok()));
@@ -197,17 +211,31 @@ mod tests {
 
     #[test]
     fn a_few_calls_that_a_key_has_made_together_get_in_together() {
-        let (mut line, party) =
-            (Line::default(), |key| Party { sponsor: PublicKey([0; 32]), key: PublicKey([key; 32]) });
+        let (mut line, party) = (Line::default(), |key| Party {
+            sponsor: PublicKey([0; 32]),
+            key: PublicKey([key; 32]),
+            is_step: false,
+        });
         let mut waiting = [1, 1, 1, 1, 1, 2].map(|key| line.join(party(key), Stage::New, 0));
         (0..5).for_each(|_| _ = line.call(1));
         assert_eq!(waiting.each_mut().map(|it| it.try_recv().is_ok()), [true, true, true, true, false, true]);
     }
 
     #[test]
+    fn the_steps_that_a_job_has_under_way_get_in_on_one_turn() {
+        let mut line = Line::default();
+        let party = |key| Party { sponsor: PublicKey([0; 32]), key: PublicKey([key; 32]), is_step: key == 1 };
+        let mut steps = Vec::from_iter((0..20).map(|at| line.join(party(1), Stage::New, at * 100_000)));
+        let mut other = line.join(party(2), Stage::New, 1);
+        (0..17).for_each(|_| _ = line.call(5_000_000));
+        assert_eq!(steps.iter_mut().position(|it| it.try_recv().is_err()), Some(16));
+        assert!(other.try_recv().is_ok());
+    }
+
+    #[test]
     fn a_call_that_has_given_up_takes_no_turn_and_is_forgotten() {
         let (mut line, party) =
-            (Line::default(), Party { sponsor: PublicKey([1; 32]), key: PublicKey([2; 32]) });
+            (Line::default(), Party { sponsor: PublicKey([1; 32]), key: PublicKey([2; 32]), is_step: false });
         drop(line.join(party, Stage::New, 0));
         assert_eq!(line.lead(party, Stage::New, 5000), Duration::from_millis(5));
         assert!(line.call(1).is_none() && line.is_empty() && line.sponsors.is_empty());

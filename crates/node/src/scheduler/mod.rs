@@ -107,7 +107,10 @@ impl Scheduler {
         };
         let share = shares.take(key, weight, self.budget.room() / 2).ok_or_else(overloaded)?;
         let lease = self.budget.try_lease(Need::Small, bytes).ok_or_else(overloaded)?;
-        let counts = |call: &Call| (has_begun || !call.is_new_work(exact)) && call.aim().1 <= Pace::Sweep;
+        let counts = |call: &Call| match call.is_new_work(exact) {
+            true => has_begun && call.aim().1 < Pace::Sweep,
+            false => call.aim().1 <= Pace::Sweep,
+        };
         Ok(Permit {
             _share: share,
             _lease: lease,
@@ -132,7 +135,10 @@ impl Scheduler {
             false => return Ok(None),
         };
         if !self.door.try_enter(stage) {
-            let party = Party { sponsor: sponsor(), key: arrival.key };
+            let is_sweep = call.aim().1 >= Pace::Sweep && call.is_new_work(exact);
+            // Whatever waits as begun has a place.
+            let _place = (is_sweep && stage == Stage::Begun).then(|| self.door.place());
+            let party = Party { sponsor: sponsor(), key: arrival.key, is_step: is_sweep && exact };
             Box::pin(self.door.wait(party, stage, self.terms(stage, arrival))).await?;
         }
         // Sweeps take turns by class, and a queue for those must not keep out all else.
@@ -159,7 +165,7 @@ impl Scheduler {
         self.arrived.notify_one();
         while !self.door.try_enter(Stage::New) {
             let terms = Terms { waited: began.elapsed(), stay, next_stay: stay };
-            match self.door.wait(Party { sponsor: own, key: own }, Stage::New, terms).await {
+            match self.door.wait(Party { sponsor: own, key: own, is_step: false }, Stage::New, terms).await {
                 Ok(()) => return,
                 Err(ComeBack(pause)) => sleep(pause).await,
             }

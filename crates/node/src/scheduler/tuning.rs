@@ -132,6 +132,8 @@ pub const STAYS_PER_CONNECTION: usize = 4096;
 /// Calls that one key has made this close together get in on one turn, but no more than so many beside the first.
 pub const TOGETHER: Duration = Duration::from_millis(3);
 pub const MOST_TOGETHER: u32 = 3;
+/// The same for the steps of a long job, whenever they were made.
+pub const MOST_STEPS_TOGETHER: u32 = ogv_transport::PARALLEL as u32 - 1;
 /// A call goes ahead of others by up to so much of the time that it says it has waited.
 pub const OLDEST: Duration = Duration::from_secs(60);
 /// One that has waited for long is told to come back after no less than this, and none after more than this.

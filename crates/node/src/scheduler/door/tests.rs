@@ -4,7 +4,11 @@ use tokio::time::{sleep, sleep_until};
 use super::*;
 
 fn party(sponsor: u8, key: u32) -> Party {
-    Party { sponsor: PublicKey([sponsor; 32]), key: PublicKey(ogv_core::Hash::of(&key.to_le_bytes()).0) }
+    Party {
+        sponsor: PublicKey([sponsor; 32]),
+        key: PublicKey(ogv_core::Hash::of(&key.to_le_bytes()).0),
+        is_step: false,
+    }
 }
 
 impl Door {

@@ -4,7 +4,7 @@
 //! it is the time in which other edits grow stale. It is late by as much as it takes longer than the quickest did lately.
 //!
 //! Calls need not be the cause: it may be a slow disk, a longer way, or another program. A window then only lowers the rate.
-//! So lateness is excused once it has lasted although fewer land than did before the window.
+//! So lateness is excused once it has lasted although hardly more land, or are in hand, than before the window.
 
 use std::time::Duration;
 
@@ -24,7 +24,7 @@ pub struct Landings {
     /// How many end in a second, and the most that did lately.
     rate: f64,
     best: f64,
-    /// How many did over the last seconds without a window.
+    /// How many did over the last seconds in which they were on time, with no window.
     calm_rate: f64,
     /// The seconds by which they lately took longer than the quickest, and how many of those are excused.
     excess: f64,
@@ -68,7 +68,7 @@ impl Landings {
         self.judged = now;
         self.rate = (self.rate * LANDINGS_SMOOTHING + count) / (LANDINGS_SMOOTHING + kept);
         self.best = self.rate.max(self.best * (-span.div_duration_f64(QUICKEST_KEPT)).exp());
-        if !has_window {
+        if !has_window && self.lateness <= 1.0 {
             self.calm_rate = (self.calm_rate * CALM_SMOOTHING + count) / (CALM_SMOOTHING + kept);
         }
         self.lateness = 0.0;
@@ -89,14 +89,21 @@ impl Landings {
         let allowed = (LATENESS.end() - part * (LATENESS.end() - LATENESS.start())).max(SPREAD * quickest);
         // Nodes feel each other's queues. If all allowed the same, the one that felt them most would be left with nothing.
         let allowed = allowed * (self.best / self.rate).min(MOST_SLOWED);
-        self.excuse(has_window && self.excess > allowed + self.excused, span);
+        let is_throttling = has_window && self.excess > allowed + self.excused;
+        self.excuse(is_throttling && self.has_shed_all(quickest + self.detour.as_secs_f64()), span);
         self.lateness = excess / (allowed + self.excused);
         self.lateness
     }
 
+    /// Whether the load is back at what was on time before. A low rate alone does not show that: a collapse has one too.
+    fn has_shed_all(&self, quickest: f64) -> bool {
+        let rate = (MORE_LANDED * self.calm_rate).max(FEW_THROUGH * self.best);
+        let in_hand = MORE_IN_HAND * (rate * (quickest + LATENESS.start())).max(LEAST_WINDOW);
+        self.rate < rate && self.rate * (quickest + self.excess) < in_hand
+    }
+
     /// An excuse lasts for as long as its cause.
-    fn excuse(&mut self, is_throttling: bool, span: Duration) {
-        let is_in_vain = is_throttling && self.rate < (FEWER * self.calm_rate).max(FEW_THROUGH * self.best);
+    fn excuse(&mut self, is_in_vain: bool, span: Duration) {
         self.in_vain = if is_in_vain { self.in_vain + span } else { self.in_vain.saturating_sub(span) };
         let needed = EXCUSE * self.excess;
         if self.in_vain >= IN_VAIN {
@@ -137,6 +144,13 @@ mod tests {
     }
 
     #[test]
+    fn a_collapse_in_which_few_land_and_many_are_in_hand_is_not_excused() {
+        let mut scene = Scene::calm();
+        scene.after(10, 100, 70, false);
+        assert!(scene.after(20, 60, 800, true) > 10.0);
+    }
+
+    #[test]
     fn a_longer_way_to_another_region_is_no_queue() {
         let mut scene = Scene::calm();
         scene.0.detour = Duration::from_millis(140);
@@ -147,13 +161,13 @@ mod tests {
 
     #[test]
     fn lateness_that_fewer_calls_do_not_mend_is_excused_for_as_long_as_it_lasts() {
-        for count in [20, 75] {
+        for (count, ms) in [(20, 500), (95, 180)] {
             let mut scene = Scene::calm();
             scene.after(10, 100, 70, false);
-            assert!(scene.after(1, count, 500, true) > 1.0);
-            assert!(scene.after(1, count, 500, true) < 0.6);
+            assert!(scene.after(1, count, ms, true) > 1.0);
+            assert!(scene.after(1, count, ms, true) < 0.6);
             // A slow disk is uneven, and its quickest landings must not become the measure.
-            for ms in [300, 650, 500].repeat(40) {
+            for ms in [ms * 6 / 10, ms * 13 / 10, ms].repeat(40) {
                 assert!(scene.after(1, 100, ms, false) < 1.0);
             }
             scene.after(20, 100, 70, false);

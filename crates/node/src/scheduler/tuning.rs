@@ -55,11 +55,13 @@ pub const MOST_SLOWED: f64 = 1.4;
 pub const LANDINGS_SMOOTHING: f64 = 0.5;
 /// They may always be late by this share of the quickest's time, as slow ones vary more.
 pub const SPREAD: f64 = 1.0 / 3.0;
-/// The window cannot mend landings that have mostly been too late for this long while their rate was under these shares:
-/// of that before the window, which is averaged over about so many seconds, or of the best.
-pub const IN_VAIN: Duration = Duration::from_millis(1000);
-pub const FEWER: f64 = 0.85;
+/// The window cannot mend landings that have mostly been too late for this long, although their rate and their number in
+/// hand were under so many times those of a calm node. Its rate is averaged over about so many seconds.
+pub const IN_VAIN: Duration = Duration::from_millis(800);
+pub const MORE_LANDED: f64 = 1.05;
+pub const MORE_IN_HAND: f64 = 2.0;
 pub const CALM_SMOOTHING: f64 = 4.0;
+/// A node that has not been calm is taken to manage this share of its best rate.
 pub const FEW_THROUGH: f64 = 0.4;
 /// So many times their lateness is then excused. Once less would do, that fades over this long.
 pub const EXCUSE: f64 = 2.0;

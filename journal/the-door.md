@@ -43,7 +43,19 @@ Six cores of a busy machine, `peak`, one run each, with a capacity taken as 2,40
 
 `fleet` with the third row's settings landed 137% of 1,500, held 8.5% against 4.2%, and was back in 2 s. The capacities here are too low, and the held share rises with the rate, so neither ratio is fair.
 Another sponsor's p99 went from 230 ms to 264 beside `peak`, and from 226 to 332 beside `fleet`, with the first version. 0.5.0 also passed that scene on six cores, as the capacity leaves it room.
-The sponsors' turns are shown only by the model in the door's tests.
+So the scene now also offers three times the capacity, which 0.5.0 fails.
+
+## Slow disks and long jobs
+
+These are from a very busy machine, in the `quick` profile, with two builds side by side on three cores each.
+
+**The door took slow disks for an overload.** With syncs of 100 ms, 400 a second fell to about 130, and the backlog grew without end. 0.5.0 lands all of such a load.
+The node did take the slow landings as its new measure, but only below 40% of its best rate. And the measure was the least of many uneven means, so the next landings were late again.
+Now lateness is excused, twice over, once it has lasted 0.8 s with about as many landings done and in hand as before the window. All of the 400 then landed, and the backlog was gone 8 s after the fault.
+A low rate alone would not do, since a collapse has one too. The price is that a true overload which begins near the capacity may be allowed a longer queue. That was not measured on 32 cores.
+
+**A job paid for the line at every step,** and its 16 calls under way took a turn each. Behind a line of 3 to 6 s, `sync` failed after 30 s, and neither it nor `clone` had ended after 47 s in another run.
+Now those calls get in on one turn, and later steps go on for as long as the first waited. `sync` took 9 s and `clone` 14. To let all reads at one cut pass would let agents that search a pinned tree shut out edits.
 
 ## What failed
 

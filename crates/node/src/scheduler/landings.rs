@@ -29,6 +29,8 @@ pub struct Landings {
     /// The seconds by which they lately took longer than the quickest, and how many of those are excused.
     excess: f64,
     excused: f64,
+    /// The most that may be, until the cause has gone.
+    granted: f64,
     /// For how long they have mostly been late although the window lets few through.
     in_vain: Duration,
     lateness: f64,
@@ -48,6 +50,7 @@ impl Landings {
             calm_rate,
             excess,
             excused,
+            granted: 0.0,
             in_vain,
             lateness,
         }
@@ -107,10 +110,13 @@ impl Landings {
         self.in_vain = if is_in_vain { self.in_vain + span } else { self.in_vain.saturating_sub(span) };
         let needed = EXCUSE * self.excess;
         if self.in_vain >= IN_VAIN {
-            (self.excused, self.in_vain) = (needed, Duration::ZERO);
+            (self.granted, self.in_vain) = (needed, Duration::ZERO);
         }
         let faded = self.excused * (-span.div_duration_f64(EXCUSE_KEPT)).exp();
-        self.excused = self.excused.min(needed.max(faded));
+        self.excused = needed.max(faded).min(self.granted);
+        if self.excused < EXCUSE_ENDED * self.granted {
+            (self.granted, self.excused) = (0.0, 0.0);
+        }
     }
 }
 
@@ -164,8 +170,8 @@ mod tests {
         for (count, ms) in [(20, 500), (95, 180)] {
             let mut scene = Scene::calm();
             scene.after(10, 100, 70, false);
-            assert!(scene.after(1, count, ms, true) > 1.0);
-            assert!(scene.after(1, count, ms, true) < 0.6);
+            assert!(scene.after(1, count, ms, false) > 1.0);
+            assert!(scene.after(2, count, ms, true) < 0.6);
             // A slow disk is uneven, and its quickest landings must not become the measure.
             for ms in [ms * 6 / 10, ms * 13 / 10, ms].repeat(40) {
                 assert!(scene.after(1, 100, ms, false) < 1.0);

@@ -63,9 +63,10 @@ pub const MORE_IN_HAND: f64 = 2.0;
 pub const CALM_SMOOTHING: f64 = 4.0;
 /// A node that has not been calm is taken to manage this share of its best rate.
 pub const FEW_THROUGH: f64 = 0.4;
-/// So many times their lateness is then excused. Once less would do, that fades over this long.
+/// So many times their lateness is then excused. Once less would do, that fades over this long, and ends at this share.
 pub const EXCUSE: f64 = 2.0;
 pub const EXCUSE_KEPT: Duration = Duration::from_secs(4);
+pub const EXCUSE_ENDED: f64 = 0.25;
 /// The quickest are remembered for one to two such periods, and the best rate fades over one.
 pub const QUICKEST_KEPT: Duration = Duration::from_secs(30);
 /// Fewer landings say nothing, and none counts for longer than this.

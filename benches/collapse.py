@@ -9,8 +9,8 @@ The capacity is the highest rate that holds: all of it lands, with a p99 under 5
 burst     A steady load runs at half of the capacity, and for 20 s a second raises the sum to three times the capacity.
           In the last half of that, 90% of the capacity must land, and the share that is held may be 1.5 times that at
           the capacity. The steady load must be back at its pace within 5 s.
-sponsors  One person's agents make a twentieth of the capacity. Their p99 may double while another's offer all of it,
-          and may triple while those offer three times as much, so that there is a line to stand in.
+sponsors  One person's agents make a twentieth of the capacity. Their p99 may double while another's offer all of it.
+line      The same beside three times the capacity, so that there is a line to stand in. Their p99 may then triple.
 """
 
 import argparse
@@ -21,6 +21,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -156,28 +157,27 @@ def burst(loads: Loads, capacity: Capacity) -> bool:
     )
 
 
-def sponsors(loads: Loads, capacity: Capacity) -> bool:
-    key, rate = loads.cluster.root / "other.key", capacity.rate / 20
-    loads.cluster.run("key", "new", key, "--name", "other")
+def sponsors(loads: Loads, capacity: Capacity, times: int = 1, allowed: int = 2) -> bool:
+    key, rate, flood = loads.cluster.root / f"other{times}.key", capacity.rate / 20, times * capacity.rate
+    loads.cluster.run("key", "new", key, "--name", key.stem)
     alone = loads.run(rate, f"--seconds={STEP}", "--seed=3", key=key)
-
-    def beside(times: int, allowed: int) -> bool:
-        loads.run(times * capacity.rate, "--setup-only")
-        zero = loads.start_time(times * capacity.rate)
-        with loads.running(times * capacity.rate, zero, BEFORE + STEP, 4):
-            result = loads.run(rate, f"--seconds={STEP}", "--seed=3", f"--start-at={zero + BEFORE}", key=key)
-        p99, share = result["p99_ms"], result["landed_per_s"] / alone["landed_per_s"]
-        return judge(
-            f"beside {times} times the capacity, another sponsor landed {share:.0%},"
-            f" and its p99 went from {alone['p99_ms']:.0f} ms to {p99:.0f}",
-            p99 <= allowed * alone["p99_ms"] and share >= 0.9,
-        )
-
-    verdicts = [beside(1, 2), beside(3, 3)]
-    return all(verdicts)
+    loads.run(flood, "--setup-only")
+    zero = loads.start_time(flood)
+    with loads.running(flood, zero, STEP + 2, 4):
+        beside = loads.run(rate, f"--seconds={STEP}", "--seed=3", f"--start-at={zero + 2}", key=key)
+    p99, share = beside["p99_ms"], beside["landed_per_s"] / alone["landed_per_s"]
+    return judge(
+        f"beside {flood} a second, another sponsor landed {share:.0%},"
+        f" and its p99 went from {alone['p99_ms']:.0f} ms to {p99:.0f}",
+        p99 <= allowed * alone["p99_ms"] and share >= 0.9,
+    )
 
 
-SCENES: dict[str, Callable[[Loads, Capacity], bool]] = {"sponsors": sponsors, "burst": burst}
+SCENES: dict[str, Callable[[Loads, Capacity], bool]] = {
+    "sponsors": sponsors,
+    "burst": burst,
+    "line": partial(sponsors, times=3, allowed=3),
+}
 
 
 def main() -> None:
@@ -202,10 +202,7 @@ def main() -> None:
             rate = find_capacity(loads).rate
     with fresh() as loads:
         capacity = at_capacity(loads, rate)
-    verdicts = []
-    for name in args.scenes:
-        with fresh() as loads:
-            verdicts.append(SCENES[name](loads, capacity))
+        verdicts = [SCENES[name](loads, capacity) for name in args.scenes]
     sys.exit(0 if all(verdicts) else 1)
 
 

@@ -43,7 +43,7 @@ Six cores of a busy machine, `peak`, one run each, with a capacity taken as 2,40
 
 `fleet` with the third row's settings landed 137% of 1,500, held 8.5% against 4.2%, and was back in 2 s. The capacities here are too low, and the held share rises with the rate, so neither ratio is fair.
 Another sponsor's p99 went from 230 ms to 264 beside `peak`, and from 226 to 332 beside `fleet`, with the first version. 0.5.0 also passed that scene on six cores, as the capacity leaves it room.
-So the scene now also offers three times the capacity, which 0.5.0 fails.
+So a further scene, `line`, offers three times the capacity.
 
 ## Slow disks and long jobs
 

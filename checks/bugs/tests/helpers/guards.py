@@ -378,7 +378,7 @@ class Wire:
         return self.frame(
             sized(bytes.fromhex(self.key.public))
             + self.proof
-            + bytes(5)
+            + bytes(7)
             + token
             + bytes([exact, 1])
             + call

@@ -16,7 +16,9 @@ if CONTROL:
 else:
     c.signal(signal.SIGSTOP, "north-1")
     adding = spawn(OGV, "cluster", "add", c.dir, "--nodes", "1", stdout=subprocess.DEVNULL)
-    until(lambda: len(list(Path(c.dir).glob("nodes/*/data"))) == 4, 60, 0.002) or unset("it started no node")
+    until(lambda: len(list(Path(c.dir).glob("nodes/*/node.log"))) == 4, 60, 0.002) or unset(
+        "it started no node"
+    )
     adding.send_signal(signal.SIGINT)
     adding.wait() or unset("it had ended")
     c.signal(signal.SIGCONT, "north-1")

@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use ogv_client::Client;
 use ogv_core::api::Content;
 use ogv_core::{Entry, Hash, RepoPath, Result, fail};
@@ -21,8 +20,6 @@ const NAMED: usize = 8;
 const NEWEST: usize = 2;
 /// The files whose texts are in memory together.
 const AT_ONCE: usize = 4096;
-/// The files whose versions from before the clone are fetched together.
-const FETCHED: usize = 8;
 
 /// `None` unless the change has bytes that may be old.
 fn key_of(change: &Change) -> Option<Key> {
@@ -166,21 +163,21 @@ impl WorkingCopy {
         let mut older = Vec::from_iter(older.filter_map(|(it, _)| Some((it, it.was.as_ref()?, key_of(it)?))));
         let known = outdated.versions(older.iter().map(|it| it.2))?;
         older.retain(|(_, _, key)| known[key].is_empty());
-        let fetch = |&(_, was, key): &(&Change, &Was, Key)| {
-            let (trail, current) = (self.state.trail(was.tracked.file), was.tracked.hash);
-            client.earlier_versions(trail, TEXTS).map_ok(move |versions| {
-                let hashed = versions.into_iter().rev().map(|it| (hash_of(&it), it));
-                let kept =
-                    hashed.filter(|it| it.0 != current).inspect(|it| self.bases.keep(&it.0, it.1.clone()));
-                Vec::from_iter(kept.map(|it| (key, it.0)))
-            })
+        let trails = Vec::from_iter(older.iter().map(|(_, was, _)| self.state.trail(was.tracked.file)));
+        let mut records = Vec::new();
+        let mut keep = |place: usize, content: Content| {
+            let ((_, was, key), hash) = (older[place], hash_of(&content));
+            if hash != was.tracked.hash {
+                self.bases.keep(&hash, content);
+                records.push((key, hash));
+            }
         };
-        let records: Vec<_> = stream::iter(&older).map(fetch).buffered(FETCHED).try_concat().await?;
+        client.earlier_versions(&trails, TEXTS, &mut keep).await?;
         if records.is_empty() {
             return Ok(Vec::new());
         }
         self.bases.finish();
-        outdated.note(records.into_iter())?;
+        outdated.note(records.into_iter().rev())?;
         self.refuse_going_back(&Vec::from_iter(older.iter().map(|it| it.0.clone())), how)
     }
 

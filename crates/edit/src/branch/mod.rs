@@ -38,6 +38,6 @@ pub use late::{is_late, is_newer};
 pub use lay::{Laid, conflict_id};
 pub use net::{Netted, is_outdated};
 pub use sides::{OnClash, Rival, Sides, renews};
-pub use state::{Branch, WorkEdit};
+pub use state::{Branch, WORK_RECEIPT, WorkEdit};
 pub use undo::Undoing;
 pub use work::Onto;

@@ -10,8 +10,7 @@ use ogv_core::{Edit, EditId, FileId, OpId, Piece, Position, Receipt, Signed, Sou
 use crate::predict::source_of;
 
 /// Tells a work among the sources of a view. It has no position, and no node takes it for its own.
-pub(super) const WORK_RECEIPT: Receipt =
-    Receipt { position: Position { stream: StreamId(0), number: 0 }, seal: 1 };
+pub const WORK_RECEIPT: Receipt = Receipt { position: Position { stream: StreamId(0), number: 0 }, seal: 1 };
 
 /// A branch's state, and what its earlier merges mean for that.
 #[derive(Clone, Debug, Default)]

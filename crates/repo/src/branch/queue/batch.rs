@@ -29,7 +29,7 @@ pub(super) struct Aside {
     /// `None` if it is not for this queue.
     pub why: Option<String>,
     /// The test that it has failed while main failed too.
-    pub failed_with_main: Option<OpId>,
+    pub failed_with_main: Option<(String, OpId)>,
 }
 
 pub(super) struct Batch {

@@ -1,12 +1,13 @@
 //! Tells a branch that is at fault from one that fails only because main does.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::TryStreamExt;
 use ogv_core::{RepoPath, Result, Token};
 use tokio::time::Instant;
 
-use super::{Failure, Queue, QueueJob, TreeToTest, first_failure};
+use super::{Queue, QueueJob, TreeToTest};
 use crate::Snapshot;
 
 /// How the message of such a failure starts. Any queue knows by this that the branch is to be tested again.
@@ -18,48 +19,50 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 
 /// The last failure of main by itself.
 pub(super) struct MainFailed {
-    test: String,
     at: Token,
     when: Instant,
     pause: Duration,
 }
 
 impl Queue {
-    /// Tests main by itself, unless it has just failed one of these tests and not changed since.
+    /// Tests main by itself, unless it has just failed this test and not changed since.
     pub(super) async fn main_passes<F>(
         &mut self,
         main: &Snapshot,
-        tests: Vec<String>,
+        test: &str,
         run: &impl Fn(QueueJob, TreeToTest) -> F,
     ) -> Result<bool>
     where
         F: Future<Output = Result<Option<String>>>,
     {
-        if let Some(failed) = &self.main_failed
-            && tests.contains(&failed.test)
+        if let Some(failed) = self.main_failed.get(test)
             && failed.when.elapsed() < failed.pause
             && Box::pin(main.changed(failed.at.clone(), RepoPath::default())).try_next().await?.is_none()
         {
             return Ok(false);
         }
         let tree = TreeToTest { base: main.clone(), changes: Default::default() };
-        let Some(Failure { test, .. }) = first_failure(QueueJob::default(), tests, tree, run).await? else {
-            self.forgive();
+        if run(QueueJob { test: test.into(), ..QueueJob::default() }, tree).await?.is_none() {
+            self.forgive(test);
             return Ok(true);
-        };
-        let pause = self.main_failed.as_ref().map_or(SHORTEST_PAUSE, |it| LONGEST_PAUSE.min(2 * it.pause));
-        self.main_failed = Some(MainFailed { test, at: main.token(), when: Instant::now(), pause });
+        }
+        let pause = self.main_failed.get(test).map_or(SHORTEST_PAUSE, |it| LONGEST_PAUSE.min(2 * it.pause));
+        self.main_failed.insert(test.into(), MainFailed { at: main.token(), when: Instant::now(), pause });
         Ok(false)
     }
 
-    pub(super) fn awaits_main(&self) -> bool {
-        self.aside.values().any(|it| it.failed_with_main.is_some())
+    /// The tests that some branch has failed along with main.
+    pub(super) fn awaited_of_main(&self) -> BTreeSet<String> {
+        self.aside.values().filter_map(|it| Some(it.failed_with_main.as_ref()?.0.clone())).collect()
     }
 
-    /// Main passes, so the branches that have failed with it get another test.
-    pub(super) fn forgive(&mut self) {
-        self.main_failed = None;
-        self.forgiven.extend(self.aside.values().filter_map(|it| it.failed_with_main));
-        self.aside.retain(|_, it| it.failed_with_main.is_none());
+    /// Main passes this test, so the branches that have failed it with main get another.
+    pub(super) fn forgive(&mut self, test: &str) {
+        self.main_failed.remove(test);
+        self.aside.retain(|_, aside| {
+            let failure = aside.failed_with_main.as_ref().filter(|it| it.0 == test);
+            self.forgiven.extend(failure.map(|it| it.1));
+            failure.is_none()
+        });
     }
 }

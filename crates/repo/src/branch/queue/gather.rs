@@ -105,7 +105,7 @@ impl Queue {
         let is_retried = open.verdicts().any(|it| it.what.approves && it.number > last.number);
         let why = Need::FailedTest { name: test.into(), why: last.message.clone() };
         (!last.what.passed && !is_retried && !self.forgiven.contains(&last.op)).then(|| Aside {
-            failed_with_main: last.message.starts_with(MAIN_FAILS).then_some(last.op),
+            failed_with_main: last.message.starts_with(MAIN_FAILS).then(|| (test.into(), last.op)),
             ..Aside::new(version_of(open), Some(why.to_string()))
         })
     }

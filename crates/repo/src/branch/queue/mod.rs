@@ -73,8 +73,8 @@ pub struct Queue {
     aside: BTreeMap<String, Aside>,
     /// The rules under which those were set aside.
     rules: Vec<Protect>,
-    /// Unless main has passed since.
-    main_failed: Option<blame::MainFailed>,
+    /// By test, unless main has passed that since.
+    main_failed: BTreeMap<String, blame::MainFailed>,
     /// The failed tests that no longer hold their branches back.
     forgiven: BTreeSet<OpId>,
 }
@@ -94,7 +94,7 @@ impl Queue {
             missed,
             aside,
             rules,
-            main_failed: None,
+            main_failed: BTreeMap::new(),
             forgiven: BTreeSet::new(),
         }
     }
@@ -113,11 +113,10 @@ impl Queue {
     {
         let mut batch = Box::pin(self.gather()).await?;
         let (is_idle, is_suspect) = (batch.members.is_empty() && !batch.is_suspect, batch.is_suspect);
-        if is_idle
-            && self.awaits_main()
-            && Box::pin(self.main_passes(&batch.main, self.tests.clone(), &test)).await?
-        {
-            return Ok(QueueRound::default());
+        for name in if is_idle { self.awaited_of_main() } else { BTreeSet::new() } {
+            if Box::pin(self.main_passes(&batch.main, &name, &test)).await? {
+                return Ok(QueueRound::default());
+            }
         }
         let ends = ends(batch.members.len(), self.jobs.max(1), is_suspect);
         let tests = Vec::from_iter(ends.iter().enumerate().map(|(number, &end)| {
@@ -128,7 +127,7 @@ impl Queue {
         let mut outcomes = Vec::from_iter(ends.into_iter().zip(try_join_all(tests).await?));
         if outcomes.iter().all(|(_, why)| why.is_some())
             && let Some((1, Some(failure))) = outcomes.first_mut()
-            && !Box::pin(self.main_passes(&batch.main, vec![failure.test.clone()], &test)).await?
+            && !Box::pin(self.main_passes(&batch.main, &failure.test, &test)).await?
         {
             failure.why.insert_str(0, blame::MAIN_FAILS);
         }
@@ -148,14 +147,18 @@ impl Queue {
         self.suspects = members[passed..bound].iter().map(|it| it.state).collect();
 
         let mut round = QueueRound { is_idle, ..QueueRound::default() };
+        let tested = if passed > 0 { self.tests_of(&batch, passed) } else { Vec::new() };
         if passed > 0 {
             let suspects = std::mem::take(&mut self.suspects);
             let Some(op) = Box::pin(self.merge(&batch, passed)).await? else { return Ok(round) };
             round.merged = Some((op, members[..passed].iter().map(|it| it.name().into()).collect()));
             self.suspects = suspects;
-            self.forgive();
+            tested.iter().for_each(|it| self.forgive(it));
         }
-        if let Some((end, Some(failure))) = failure.filter(|(end, _)| *end == passed + 1) {
+        // A test that those before it did not get may fail without it. It is then a suspect, and is tested alone.
+        if let Some((end, Some(failure))) = failure.filter(|(end, _)| *end == passed + 1)
+            && (passed == 0 || tested.contains(&failure.test))
+        {
             // If this is not saved, the branch is only tested again.
             match Box::pin(self.save_failure(&batch, end, &failure)).await {
                 Err(error) if round.merged.is_none() => return Err(error),

@@ -27,11 +27,16 @@ impl Proxy {
         let unusable =
             || Error::new(Code::Malformed, "HTTPS_PROXY is not of the form http://[USER:PASSWORD@]HOST:PORT");
         let Ok(node) = format!("https://{address}").parse() else { return Ok(None) };
+        let has_user = url.contains('@');
         // The library takes `*` for any name, but for no address.
         let matcher = Matcher::builder().https(url).no(direct.as_str()).build_strict();
         match matcher.map(|it| it.intercept(&node)) {
             _ if direct.trim() == "*" => Ok(None),
             Ok(None) => Ok(None),
+            // A `#`, `/` or `?` in the password has made a host of the user's name.
+            Ok(Some(proxy)) if has_user && proxy.basic_auth().is_none() => {
+                Err(unusable().with_hint("write `#`, `/` and `?` in the password as `%23`, `%2F` and `%3F`"))
+            }
             Ok(Some(proxy)) if proxy.uri().scheme_str() == Some("http") => Ok(Some(Self(proxy))),
             _ => Err(unusable().with_hint(HINT)),
         }

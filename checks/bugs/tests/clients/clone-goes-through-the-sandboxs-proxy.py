@@ -53,7 +53,11 @@ status, answer = run("clone", door if CONTROL else url, "work", "--timeout", "5"
 status == 0 or verdict(False, answer, f"the proxy was asked {len(asked)} times")
 
 read = lambda **more: run("--url", url, "cat", "app.py", "--timeout", "2", env=env | more)
-for setting, words in [(proxy("wrong"), "another user or password"), ("socks5://127.0.0.1:1", "not of the form")]:
+for setting, words in [
+    (proxy("wrong"), "another user or password"),
+    ("socks5://127.0.0.1:1", "not of the form"),
+    (proxy(f"{listener.getsockname()[1]}#wrong").replace("agent", "127.0.0.1"), "%23"),
+]:
     status, answer = read(HTTPS_PROXY=setting)
     (status != 0 and words in str(answer) and "wrong" not in str(answer)) or verdict(False, setting, answer)
 for direct in ("*", "example.org, 127.0.0.0/8"):

@@ -115,8 +115,11 @@ impl Branches {
     ) -> Result<Branching> {
         let (main, mut done) = (Branch::open(to.repository, to.branch)?, Branching::default());
         let mut writer = Writer::begin(exact, &main, to.message).await?;
-        // Another export may be ahead.
-        let (Some(tip), Some(_)) = (main.tip, &writer.cut) else { return Ok(done) };
+        let Some(tip) = main.tip else { return Ok(done) };
+        // Another export may be ahead. The last imported commit names no cut, and stays the tip while it has main's tree.
+        if writer.cut.is_none() && Imports::find(exact, &main.git).await?.base != Some(tip) {
+            return Ok(done);
+        }
         if self.written.is_none() {
             self.written = Some(states_in(exact, &main).await?);
         }

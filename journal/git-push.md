@@ -34,7 +34,17 @@ That costs the nodes a look at every open branch, which no other push does. The 
 
 A push that had no answer can also arrive after a later one from another clone. Nodes already refuse late work that would displace anything, but an entry displaces nothing. So they refuse a late push beside any newer one.
 
-**Git is told the true tip,** from the label, and not the clone's tracking reference. With that, Git says "up to date" of a branch that another clone has replaced. And it is told none if the last work is another's, or Git would refuse the very rebase that the hint asks for.
+**Two pushes can cross.** We had taken that for rare. With `regional` placement and 60 ms between regions, two clones that pushed at once both succeeded, and the branch had each entry twice. After a partition main did too, as each clone sent its own kept merge again.
+
+| Option | Why not |
+|---|---|
+| Ask every region before a push reports success | It costs each push a round trip, and does nothing in a partition |
+| Hold the later push when the branch is laid | It changes what stored work means |
+| **The gate merges no push that has a rival** | Chosen. It sees every merge, and a push mends the branch. |
+
+Numbers alone do not show a rival, as one side may have pushed twice. So a push that rests on the branch's own work says so in the label `git.kept`, and any other open push of that key is a rival. Of merged work, only the name's last merge is looked at.
+
+**Git is told the true tip,** from the label, and not the clone's tracking reference. With that, Git says "up to date" of a branch that another clone has replaced. And it is told none if the last work is another's, or Git would refuse the very rebase that the hint asks for. Nor is a clone that has never pushed that name, as it may go on from the mirror's commit.
 
 ## The time of a push
 

@@ -116,7 +116,7 @@ struct Test {
 
 #[derive(Serialize, Deserialize, ToSchema)]
 struct Need {
-    /// `conflict`, `approval`, `rejected`, `test`, `failed_test`, `path`, `right` or `release_line`.
+    /// `conflict`, `approval`, `rejected`, `test`, `failed_test`, `path`, `right`, `size`, `push` or `release_line`.
     kind: String,
     message: String,
     /// What supplies it.

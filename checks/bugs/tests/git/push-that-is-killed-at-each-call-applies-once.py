@@ -8,17 +8,6 @@ from pushing import *
 
 ada = start({"NEWS": "top\n", ".ogvrules": "NEWS=all\n"})
 bob, twin = Clone("bob"), Clone("twin", who="bob")
-(ROOT / "killing").mkdir()
-
-
-def is_killed(target, call, number):
-    tracing = f"strace -fqq -o /dev/null -e trace={call} -e inject={call}:signal=KILL:when={number}"
-    put("killing/git-remote-ogv", f'#!/bin/sh\nexec {tracing} {ROOT}/bin/git-remote-ogv "$@"\n')
-    (ROOT / "killing/git-remote-ogv").chmod(0o755)
-    bob.env["PATH"] = f"{ROOT}/killing:{os.environ['PATH']}"
-    status = bob.run("push", "origin", f"HEAD:{target}")[0]
-    del bob.env["PATH"]
-    return status != 0
 
 
 def add(entry):
@@ -28,7 +17,7 @@ def add(entry):
 
 for target, call in itertools.product(["main", "fix"], ["writev", "fsync"]):
     for number in itertools.count(1):
-        wanted, was_killed = add(f"{target}-{call}-{number}"), is_killed(target, call, number)
+        wanted, was_killed = add(f"{target}-{call}-{number}"), bob.is_killed(call, number, f"HEAD:{target}")
         bob.push(f"HEAD:{target}")
         expect(tree(ada.on(target))["NEWS"] == wanted, target, call, number, tree(ada.on(target)))
         if target == "main":
@@ -41,7 +30,7 @@ for target, call in itertools.product(["main", "fix"], ["writev", "fsync"]):
 bob.push(":fix"), bob.start_over(), ada.start_branch("late")
 wanted = add("late")
 need(
-    is_killed("late", "fsync", 2) and any(it.is_file() for it in (bob.dir / ".git/ogv").rglob("*")),
+    bob.is_killed("fsync", 2, "HEAD:late") and any(it.is_file() for it in (bob.dir / ".git/ogv").rglob("*")),
     "no push is kept",
 )
 twin("fetch", bob.dir), twin.push("FETCH_HEAD:refs/heads/late")

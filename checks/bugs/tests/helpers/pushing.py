@@ -78,5 +78,15 @@ class Clone:
         status, said = self.run("push", "origin", *args.split())
         expect(status != 0 and all(it in said for it in words), said)
 
+    def is_killed(self, call, number, *args):
+        """Pushes with a helper that dies as it makes this system call for that time."""
+        tracing = f"strace -fqq -o /dev/null -e trace={call} -e inject={call}:signal=KILL:when={number}"
+        put("killing/git-remote-ogv", f'#!/bin/sh\nexec {tracing} {ROOT}/bin/git-remote-ogv "$@"\n')
+        (ROOT / "killing/git-remote-ogv").chmod(0o755)
+        self.env["PATH"] = f"{ROOT}/killing:{os.environ['PATH']}"
+        status = self.run("push", "origin", *args)[0]
+        del self.env["PATH"]
+        return status != 0
+
     def start_over(self):
         self("fetch", "-q"), self("reset", "-q", "--hard", "origin/main")

@@ -25,6 +25,8 @@ use crate::{
 
 /// On each work of a push from Git, the id of its tip. Such work stands for all that its author has on the branch.
 pub const PUSH_LABEL: &str = "git.pushed";
+/// On one whose base has work of that branch, the number of the last such.
+pub const KEPT_LABEL: &str = "git.kept";
 
 /// Something that is done under a branch's name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -60,6 +60,8 @@ pub enum Need {
     FewerFiles {
         excess: usize,
     },
+    /// It has a push from Git that another, which may have the same commits, has crossed.
+    OnePush,
 }
 
 impl Need {
@@ -101,6 +103,7 @@ impl Need {
                 "ask an admin to run `ogv protect {from} {to}` with that rule's options, or `ogv protect {from} --off`"
             ),
             Need::FewerFiles { .. } => "delete some on this branch, and add those on another".into(),
+            Need::OnePush => format!("rebase onto main and push again, or run `ogv close {branch}`"),
             Need::MakesRoom { .. } => "see `ogv conflicts --branch main`, and decide that first".into(),
             Need::Approvals { .. } => {
                 format!("ask a reviewer who wrote none of it to run `ogv approve {branch}`")
@@ -131,7 +134,11 @@ impl Need {
         let all = Vec::from_iter(needs.iter().map(Need::to_string)).join(", and ");
         let hint = needs.first()?.hint(branch);
         // No right would help with that.
-        let code = if matches!(needs, [Need::MakesRoom { .. }]) { Code::Invalid } else { Code::Forbidden };
+        let code = if matches!(needs, [Need::MakesRoom { .. } | Need::OnePush]) {
+            Code::Invalid
+        } else {
+            Code::Forbidden
+        };
         Some(Error::new(code, format!("the branch {branch} cannot be merged: {all}")).with_hint(hint))
     }
 }
@@ -163,6 +170,9 @@ impl fmt::Display for Need {
                 write!(out, "it moves the protected {from:?} to {to:?}, which has no rule that asks the same")
             }
             Need::FewerFiles { excess } => write!(out, "it adds {excess} more files than one merge can"),
+            Need::OnePush => {
+                write!(out, "two pushes have crossed there, and main could get their commits twice")
+            }
             Need::MakesRoom { path } => write!(out, "it makes room for a file that waits for {path:?}"),
             Need::Approvals { path, missing, stale } => {
                 let plural = if *missing == 1 { "" } else { "s" };

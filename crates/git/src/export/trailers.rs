@@ -96,6 +96,12 @@ pub fn copied_from(commit: &Commit, repository: OpId) -> Option<Token> {
     line.strip_prefix(TOKEN).or(line.strip_prefix(WITHIN))?.parse().ok()
 }
 
+/// The same for the commit of a branch, with its name.
+pub fn copied_from_branch(commit: &Commit, repository: OpId) -> Option<(&str, Token)> {
+    let mut lines = commit.message.rsplit_once(&format!("Ogv-Repository: {repository}\n"))?.1.lines().skip(1);
+    Some((lines.next()?.strip_prefix(BRANCH)?, lines.next()?.strip_prefix(BRANCH_CUT)?.parse().ok()?))
+}
+
 /// A message without the trailers that such a commit has kept.
 pub fn without_ours(message: &str) -> String {
     String::from_iter(message.split_inclusive('\n').filter(|line| !line.starts_with("Ogv-"))).trim().into()

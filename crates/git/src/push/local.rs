@@ -35,6 +35,8 @@ pub struct References {
     pub mirrored: BTreeSet<String>,
     /// Those of its other branches, which it may have pushed.
     pub others: BTreeSet<String>,
+    /// Those of them that have a tracking reference, as it has pushed them.
+    pub pushed: BTreeSet<String>,
     /// The whole names of the mirror's tags.
     pub tags: Vec<(String, ObjectId)>,
 }
@@ -84,10 +86,19 @@ impl Local {
                 None if is_ours(tagger) && reference.starts_with("refs/tags/") => {
                     found.tags.push((reference.into(), id_from(id.as_bytes())?))
                 }
-                name => found.others.extend(name.or(reference.strip_prefix("refs/heads/")).map(Into::into)),
+                name => {
+                    found.pushed.extend(name.map(Into::into));
+                    found.others.extend(name.or(reference.strip_prefix("refs/heads/")).map(Into::into))
+                }
             }
         }
         Ok(found)
+    }
+
+    /// Removes a tracking reference, if there is one and Git can.
+    pub(super) fn forget(&self, remote: &str, name: &str) {
+        let arguments = ["update-ref", "-d", &format!("refs/remotes/{remote}/{name}")];
+        Command::new("git").args(arguments).stdin(Stdio::null()).output().ok();
     }
 
     /// The id and the bytes of the object that a revision names, if there is one.

@@ -14,14 +14,15 @@ mod changes;
 mod history;
 mod local;
 mod repeats;
+mod unfinished;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use gix::ObjectId;
 use ogv_client::{BranchAt, BranchFile, Client, MAIN};
-use ogv_core::branch::{Act, Branch, PUSH_LABEL, check_name, hash_of_state, incomplete};
-use ogv_core::{Body, Error, OpId, RepoPath, Result, Signed};
+use ogv_core::branch::{Act, Branch, KEPT_LABEL, PUSH_LABEL, check_name, hash_of_state, incomplete};
+use ogv_core::{Body, Error, OpId, RepoPath, Result, Signed, error};
 use ogv_edit::Sealed;
 
 use self::history::{Base, History, short};
@@ -107,6 +108,11 @@ fn edits_on(at: &BranchAt) -> impl DoubleEndedIterator<Item = &Arc<Signed>> {
     at.branch().works().iter().filter(|it| !it.op.body.written().is_empty())
 }
 
+fn has_rivals(at: &BranchAt) -> bool {
+    let pushes = Vec::from_iter(edits_on(at).filter(|it| it.op.labels.contains_key(PUSH_LABEL)));
+    pushes.iter().any(|one| pushes.iter().any(|other| ogv_lay::are_rival_pushes(one, other)))
+}
+
 async fn branch(client: &Client, name: &str) -> Result<BranchAt> {
     Ok(client.branches_at(&[name.into()]).await?.remove(0))
 }
@@ -143,16 +149,25 @@ impl<'a> Pusher<'a> {
     #[ogv_core::boxed(?Send)]
     pub async fn list(&self, remote: &str) -> Result<BTreeMap<String, Option<ObjectId>>> {
         // To ask for all the key's branches would cost the nodes a look at every open one.
-        let References { mirrored, mut others, tags } = self.local.references(remote)?;
+        let References { mirrored, mut others, pushed, tags } = self.local.references(remote)?;
         let mut listed =
             BTreeMap::from_iter(mirrored.into_iter().chain([MAIN.into()]).map(|name| (name, None)));
         others.retain(|name| !listed.contains_key(name) && check_name(name).is_ok());
         for at in self.client.branches_at(&Vec::from_iter(others)).await? {
             let Some(open) = &at.facts().open else { continue };
             let is_whole = incomplete(edits_on(&at).map(|it| &**it)).is_empty();
-            let tip = match edits_on(&at).next_back().filter(|_| is_whole && open.tag.is_none()) {
-                Some(last) => own_tip(&self.client, last).await?,
-                None => None,
+            let tip = match edits_on(&at).next_back() {
+                // It may go on from the mirror's commit, of which Git cannot see that it has that push.
+                _ if !pushed.contains(at.name()) => None,
+                Some(last) if is_whole && open.tag.is_none() && !has_rivals(&at) => {
+                    own_tip(&self.client, last).await?
+                }
+                Some(_) => None,
+                // A push that was cut short has withdrawn the last one. Git would refuse its repeat for a stale lease.
+                None => {
+                    self.local.forget(remote, at.name());
+                    None
+                }
             };
             listed.insert(at.name().into(), tip);
         }
@@ -170,13 +185,18 @@ impl<'a> Pusher<'a> {
         else {
             fail_with!(None, "only branches can be pushed"; "make a tag with `ogv tag`");
         };
-        match push.source {
+        let outcome = match push.source {
             Some(source) => self.update(name, self.local.resolve(source)?, push).await,
             None if name == MAIN => {
                 fail_with!(None, "main cannot be deleted"; "take a change back with `git revert`")
             }
             None => self.delete(name, push).await,
+        };
+        if !push.is_dry_run && !outcome.as_ref().is_err_and(|it| it.cause.retryable()) {
+            // What this cannot close is left to the next push.
+            unfinished::close(&self.client, &self.local.directory).await.ok();
         }
+        outcome
     }
 
     async fn delete(&self, name: &str, push: &Push<'_>) -> Step<Pushed> {
@@ -203,6 +223,8 @@ impl<'a> Pusher<'a> {
         if is_main && push.from.is_some() {
             fail_with!(None, "main starts from no tag"; "give `-o from=TAG` with the name of a new release line");
         }
+        let begin = || unfinished::begin(&self.local.directory, name);
+        let _running = (is_main && !push.is_dry_run).then(begin).transpose()?;
         let at = branch(client, name).await?;
         let now = client.at(at.token().clone());
         let given = push.base.map(|it| self.local.resolve(it)).transpose()?;
@@ -212,6 +234,12 @@ impl<'a> Pusher<'a> {
         let earlier =
             if is_line { Default::default() } else { repeats::earlier(&now, &history, &at).await? };
         if earlier.merged_as.is_some() {
+            // Another clone may have pushed the same at the same time.
+            let mut copies = BTreeSet::new();
+            for work in edits_on(&at).filter(|_| !is_main && !push.is_dry_run) {
+                copies.extend((own_tip(client, work).await? == Some(tip)).then_some(work.id));
+            }
+            self.withdraw(&at, &copies).await?;
             client.confirm_seen().await?;
             return Ok(Pushed { merged_as: earlier.merged_as, ..pushed });
         }
@@ -229,6 +257,8 @@ impl<'a> Pusher<'a> {
             let changes = changes::between(&then, self.local, &history.base, tree).await?;
             let mut labels = self.labels.clone();
             labels.extend([(PUSH_LABEL.into(), tip.to_string()), (BRANCH.into(), name.clone())]);
+            let numbers = edits_on(&at).filter(|it| kept.contains(&it.id)).filter_map(|it| it.op.branch());
+            labels.extend(numbers.map(|it| it.number).max().map(|it| (KEPT_LABEL.into(), it.to_string())));
             let (signer, changes) = (client.with_labels(labels), (changes.files, changes.directories));
             work = signer.sign_from_base(&at, push.from, &then, changes, &message).await?;
         }
@@ -253,6 +283,10 @@ impl<'a> Pusher<'a> {
         } else {
             // In this order, since a merge of both would double their lines.
             self.withdraw(&at, &works).await?;
+            if !works.is_empty() && works.len() == at.branch().works().len() {
+                // It had no start, so that has closed it.
+                return Box::pin(self.update(target, tip, push)).await;
+            }
             works = work
                 .iter()
                 .flat_map(Sealed::operations)
@@ -347,7 +381,7 @@ impl<'a> Pusher<'a> {
             }
         }
         let is_ancestor = |id: ObjectId| id == tip || history.own.iter().any(|it| it.commit.id == id);
-        match (replaced.last().map(|it| it.1).filter(|it| !is_ancestor(*it)), push.lease) {
+        match (replaced.iter().map(|it| it.1).rfind(|it| !is_ancestor(*it)), push.lease) {
             (Some(last), Some(lease)) if last != lease && !push.is_forced => {
                 fail_with!(Some(Refusal::StaleLease), "your last push to {name} was {}", short(last); "to replace it, give `--force`")
             }
@@ -390,8 +424,13 @@ impl<'a> Pusher<'a> {
     ) -> Step<Option<OpId>> {
         let (client, name) = (&self.client, at.name());
         let state = hash_of_state(at.branch().works().iter().map(|it| it.id)).to_string();
+        let is_open =
+            at.facts().open.as_ref().is_some_and(|open| works.iter().all(|it| open.works.contains(it)));
         let cause = match clashes {
-            [] if at.changes().await?.is_empty() && at.facts().open.is_some() => None,
+            _ if !is_open => {
+                Some(error!(Invalid, "another push has taken its place on the branch {name}"; "push again"))
+            }
+            [] if at.changes().await?.is_empty() => None,
             [] => match client.submit_branch(name, Some(&state), message).await {
                 Ok(landed) => return Ok(Some(landed.op)),
                 Err(cause) if cause.retryable() => return Err(cause.into()),
@@ -404,12 +443,12 @@ impl<'a> Pusher<'a> {
             && let Some(merge) = client.merge_of_work(name, *work).await?
         {
             return Ok(Some(merge));
-        } else if report.state.is_some() {
+        } else if report.state.is_some() && is_open {
             client.close_branch(name, None, "").await?;
         }
         let clash =
             report.files.iter().find(|it| it.conflict.is_some()).map(|it| &it.path).or(clashes.first());
-        match (clash, report.needs.first(), cause) {
+        match (clash, report.needs.iter().find(|it| it.kind != "push"), cause) {
             (Some(path), ..) => fail_with!(
                 Some(Refusal::Behind), "it clashes with what main has in {path:?}";
                 "run `git pull --rebase`, or push to a branch, where a clash is saved"

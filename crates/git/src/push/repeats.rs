@@ -6,10 +6,11 @@ use futures::TryStreamExt;
 use gix::ObjectId;
 use ogv_client::{BranchAt, Client};
 use ogv_core::api::{BranchFilter, Target};
+use ogv_core::branch::check_name;
 use ogv_core::{Code, Edit, FileId, FileView, OpId, Piece, Result, Signed, Token, Wanted, split_lines};
 
 use super::history::{History, Own, short};
-use super::{BRANCH, FOR_MAIN, Refusal, Step, is_own};
+use super::{BRANCH, FOR_MAIN, Refusal, Step, branch, edits_on, is_own};
 use crate::export::trailers;
 
 /// What has become of the earlier pushes of a history's commits.
@@ -35,13 +36,22 @@ pub async fn earlier(now: &Client, history: &History, at: &BranchAt) -> Step<Ear
         {
             fail_with!(None, "{id} was made from a commit of the mirror, which main has already"; "make your change a commit of its own, on top of origin/main");
         }
+        // Each work that has this commit's change, with its branch, and whether it is this key's push of just that.
+        let mut works = Vec::new();
         for work in pushes {
-            let Some(name) = work.labels.get(BRANCH).filter(|it| ogv_core::branch::check_name(it).is_ok())
-            else {
-                continue;
-            };
-            let is_mine = is_own(now, work.author).await?;
-            if let Some(merge) = now.merge_of_work(name, work.id).await? {
+            if let Some(name) = work.labels.get(BRANCH).filter(|it| check_name(it).is_ok()) {
+                works.push((name.as_str(), work.id, is_own(now, work.author).await?));
+            }
+        }
+        if let Some((name, cut)) = trailers::copied_from_branch(commit, now.signer().repository)
+            && check_name(name).is_ok()
+            && has(now, &cut).await?
+        {
+            let copied = branch(&now.at(Token { packs: cut.packs, ..now.token() }), name).await?;
+            works.extend(edits_on(&copied).map(|work| (name, work.id, false)));
+        }
+        for (name, work, is_mine) in works {
+            if let Some(merge) = now.merge_of_work(name, work).await? {
                 if Some(commit.id) == tip && is_mine && name == at.name() {
                     return Ok(Earlier { merged_as: Some(merge), ..found });
                 } else if !then.counts(&[merge]).await?[0] {
@@ -55,10 +65,10 @@ pub async fn earlier(now: &Client, history: &History, at: &BranchAt) -> Step<Ear
             } else if name == at.name() {
                 continue;
             }
-            let other = now.branches_at(std::slice::from_ref(name)).await?.remove(0);
+            let other = branch(now, name).await?;
             match &other.facts().open {
-                Some(open) if open.tag.is_some() || !open.works.contains(&work.id) => {}
-                Some(_) if is_mine && name.starts_with(FOR_MAIN) => _ = found.left.insert(name.clone()),
+                Some(open) if open.tag.is_some() || !open.works.contains(&work) => {}
+                Some(_) if is_mine && name.starts_with(FOR_MAIN) => _ = found.left.insert(name.into()),
                 Some(_) => fail_with!(
                     None, "{id} is open on the branch {name}, and main would get it twice";
                     "push to that branch, or leave the commit out with `{rebase}`, or close it with `git push origin :refs/heads/{name}`"

@@ -102,6 +102,7 @@ impl Passage<'_> {
             );
             needs.extend(laid.move_refused(&base, met.iter().map(|it| &it.rule)));
             needs.extend(self.room_made(&laid, &base)?);
+            needs.extend(ogv_lay::pushed_twice(&self.main, &merge.name, &branch).await?);
             Need::refusal(&needs, &merge.name).map_or(Ok(()), Err)?;
 
             let (own, made) =

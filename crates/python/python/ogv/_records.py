@@ -359,7 +359,16 @@ class Need:
     """Something that keeps a branch from being submitted."""
 
     kind: Literal[
-        "conflict", "approval", "rejected", "test", "failed_test", "path", "right", "size", "release_line"
+        "conflict",
+        "approval",
+        "rejected",
+        "test",
+        "failed_test",
+        "path",
+        "right",
+        "size",
+        "push",
+        "release_line",
     ]
     message: str
     hint: str

@@ -155,6 +155,7 @@ impl Queue {
         );
         needs.extend(open.rights_needed(&laid.paths_by_author(at.branch(), base, |it| at.saved_at(it))));
         needs.extend(laid.move_refused(base, met.iter().map(|rule| rule.as_ref())));
+        needs.extend(ogv_lay::pushed_twice(&batch.main, at.name(), at.branch()).await?);
         if let Some(why) =
             needs.first().map(Need::to_string).or(changed.is_empty().then(|| "it changes nothing".into()))
         {

@@ -93,9 +93,6 @@ pub enum WantedConflicts {
     /// Of each conflict, only the waiting edits that may bring back what another edit did, with their sides: all but those
     /// that write lines of their own between gaps of applied edits. Nothing is said of what stands.
     Borrowing,
-    /// No conflict, and of a very busy file at a past cut, its lines only as they were about then: as its node had them a
-    /// moment before it had the cut's last pack. The rest of the view may be as it is now.
-    Roughly,
     /// No conflict, but the texts that these edits remove and add, in [`Trace::exchanges`]. Any cut that has them gives the same.
     Exchanges(Vec<EditId>),
 }

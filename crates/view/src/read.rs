@@ -36,10 +36,7 @@ fn too_large<T>(file: FileId) -> Result<T> {
 /// Whether the conflicts that a read wants are few and small.
 fn is_quick(wanted: &WantedConflicts, state: FileState) -> Result<bool> {
     Ok(match *wanted {
-        WantedConflicts::None
-        | WantedConflicts::Roughly
-        | WantedConflicts::Own(_)
-        | WantedConflicts::Exchanges(_) => true,
+        WantedConflicts::None | WantedConflicts::Own(_) | WantedConflicts::Exchanges(_) => true,
         WantedConflicts::Deciding { id, .. } if state.waiting_in(id) <= QUICK_CONFLICTS as usize => true,
         _ => state.open_conflicts()? <= QUICK_CONFLICTS && state.waiting_edits() <= QUICK_WAITING,
     })
@@ -137,21 +134,6 @@ impl View {
         snapshot: Option<&Snapshot>,
         effort: Effort,
     ) -> Result<Option<(Snapshot, FileAnswer)>> {
-        if let (WantedConflicts::Roughly, Some(then)) = (&reading.wanted.conflicts, snapshot) {
-            if effort == Effort::Quick {
-                return Ok(None);
-            }
-            let ix = self.find_served(&reading.target, then)?;
-            let update =
-                self.contents.still_near(ix, then).and_then(|it| it.since_within(reading.known, usize::MAX));
-            let (file, head) =
-                (Target::File(self.files.get(ix).id), Wanted { lines: Some(0..0), ..Wanted::default() });
-            if let Some(update) = update
-                && let Some((_, head)) = self.read(&file, &head, None, effort)?
-            {
-                return Ok(Some((then.clone(), FileAnswer::Image { head: Box::new(head), update })));
-            }
-        }
         let read = self.read_as(&reading.target, &reading.wanted, Some(reading.known), (snapshot, effort))?;
         Ok(read.map(|(snapshot, view, update)| match update {
             Some(update) => (snapshot, FileAnswer::Image { head: Box::new(view), update }),

@@ -3,6 +3,7 @@
 mod account;
 mod actions;
 mod adoption;
+mod busy_counts;
 mod calls;
 mod copies;
 mod decisions;
@@ -21,7 +22,6 @@ mod on_branch;
 mod owed;
 mod paths;
 mod planted;
-mod roughly;
 mod samples;
 mod search;
 mod shapes;

@@ -52,7 +52,6 @@ fn of_reading(Reading { wanted, .. }: &Reading, exact: bool) -> &'static str {
         _ if !wanted.fates.is_empty() => ["read_back", "read_back_at"],
         WantedConflicts::None => ["read", "read_at"],
         WantedConflicts::Deciding { .. } => ["sides", "sides_at"],
-        WantedConflicts::Roughly => ["recount"; 2],
         WantedConflicts::Exchanges(_) => ["exchanges"; 2],
         _ => ["outline", "outline_at"],
     };

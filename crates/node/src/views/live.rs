@@ -239,10 +239,7 @@ impl LiveView {
         // Those who land do not wait behind those who decide, nor those behind whoever reads every conflict.
         let class = match wanted.conflicts {
             WantedConflicts::Own(_) => 0,
-            WantedConflicts::Outline
-            | WantedConflicts::All
-            | WantedConflicts::Borrowing
-            | WantedConflicts::Roughly => 1,
+            WantedConflicts::Outline | WantedConflicts::All | WantedConflicts::Borrowing => 1,
             _ => 2,
         };
         self.turn(Work::Contest(Hash::of(&codec::encode(target)).0[0].wrapping_add(class))).await.map(Some)

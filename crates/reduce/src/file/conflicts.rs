@@ -102,7 +102,7 @@ impl<'a> Reading<'a> {
         use WantedConflicts::*;
         let (mut selected, whole) = (BTreeMap::new(), |id| (id, Part::All));
         let ops = match *wanted {
-            None | Roughly | Exchanges(_) => return Ok(selected),
+            None | Exchanges(_) => return Ok(selected),
             Only(id) | Deciding { id, .. } | Spans { id, .. } => return Ok([whole(id)].into()),
             Page { id, after, limit } => return Ok([(id, Part::Page(after, limit as usize))].into()),
             Borrowing => return self.borrowers(),

@@ -65,7 +65,7 @@ impl Reading<'_> {
             Ok(if count > CONTENDERS { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
         })?;
         let first: BTreeSet<OpId> = match wanted {
-            None | Roughly | Outline | HoldingOutline(_) | Undoing(_) | Exchanges(_) => return Ok(conflicts),
+            None | Outline | HoldingOutline(_) | Undoing(_) | Exchanges(_) => return Ok(conflicts),
             All | Only(_) | Page { .. } | Borrowing => BTreeSet::new(),
             Naming(ops)
             | Holding(ops)

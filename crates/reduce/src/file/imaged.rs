@@ -107,7 +107,7 @@ impl ImageState<'_> {
         };
         let fates_of = |ops: &[OpId]| ops.iter().copied().map(on_content).collect::<Result<Option<Vec<_>>>>();
         let has_none = match &wanted.conflicts {
-            WantedConflicts::None | WantedConflicts::Roughly => true,
+            WantedConflicts::None => true,
             WantedConflicts::Undoing(_) | WantedConflicts::Exchanges(_) => false,
             _ if self.image.open_conflicts() == 0 => true,
             WantedConflicts::Own(ops) => {

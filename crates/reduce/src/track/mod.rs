@@ -234,11 +234,6 @@ impl Track {
         self.latest
     }
 
-    /// How many edits it has had, applied or not.
-    pub fn edit_count(&self) -> u32 {
-        self.records.count()
-    }
-
     /// The operation of its deepest edit.
     pub fn deepest(&self) -> Option<OpId> {
         self.exists().then(|| self.records.kept_op(self.deepest))

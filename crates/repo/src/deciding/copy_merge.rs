@@ -3,9 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::api::Target;
-use ogv_core::{
-    Cut, EditId, Error, FileId, FileView, RepoPath, Result, Token, Wanted, WantedConflicts, error,
-};
+use ogv_core::{Cut, EditId, Error, FileId, FileView, RepoPath, Result, Token, Wanted, error};
 use ogv_edit::{Decision, changes_beside, first_disturbed, held_name};
 
 use crate::deciding::reading::{Reading, open};
@@ -55,7 +53,7 @@ impl Snapshot {
                 None if matches!(held_name(view, reading.id), Some((_, None))) => continue,
                 None => self.oldest_start(reading, view).await?,
             };
-            let then = self.version_at(view, start, WantedConflicts::None).await?;
+            let then = self.version_at(view, start).await?;
             if let Some(line) = first_disturbed(view, &beside, &then) {
                 return Err(may_undo_work(path, line));
             }
@@ -72,15 +70,10 @@ impl Snapshot {
     }
 
     /// A file at a cut, or as it was created if that is later.
-    pub(crate) async fn version_at(
-        &self,
-        view: &FileView,
-        mut packs: Cut,
-        conflicts: WantedConflicts,
-    ) -> Result<FileView> {
+    pub(crate) async fn version_at(&self, view: &FileView, mut packs: Cut) -> Result<FileView> {
         packs.add(view.source(0).receipt.position);
         let start = Token { cluster: self.token().cluster, packs };
-        self.at(start).read(Target::File(view.file), Wanted { conflicts, ..Wanted::default() }).await
+        self.at(start).read(Target::File(view.file), Wanted::default()).await
     }
 
     /// What the authors of some edits of one file had all seen of it.

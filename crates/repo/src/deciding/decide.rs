@@ -270,8 +270,7 @@ impl Client {
             let view = views.find(|it| it.file == recount.file).ok_or_else(crate::wrong_reply)?;
             let mut start = Box::pin(self.common_start(&recount.edits)).await?;
             start.join(&recount.before_rivals);
-            // That cut is itself only near to what was read, and a move changes no count.
-            recount.check(&Box::pin(self.version_at(view, start, WantedConflicts::Roughly)).await?)?;
+            recount.check(&Box::pin(self.version_at(view, start)).await?)?;
         }
         draft.check_tally()
     }

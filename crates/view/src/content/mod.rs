@@ -6,7 +6,6 @@ mod cache;
 mod current;
 mod images;
 mod loads;
-mod stills;
 mod versions;
 
 use std::convert::Infallible;
@@ -407,13 +406,6 @@ impl Contents {
         let cached = self.images.peek(ix)?;
         let _locked = cached.loaded.lock();
         self.tracks.peek(&ix)?.earlier.until(tick).cloned()
-    }
-
-    /// A very busy file's lines [near](stills::Stills::near) a past cut.
-    pub fn still_near(&self, ix: FileIx, snapshot: &Snapshot) -> Option<Still> {
-        let cached = self.images.peek(ix)?;
-        let _locked = cached.loaded.lock();
-        self.tracks.peek(&ix)?.earlier.stills.lock().near(snapshot)
     }
 
     /// Makes the next [news](Contents::take_news) of a file come with its tracks.

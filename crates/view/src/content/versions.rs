@@ -7,7 +7,6 @@ use ogv_core::Cut;
 use ogv_reduce::{Image, Still};
 use parking_lot::Mutex;
 
-use super::stills::Stills;
 use crate::chain::{Progress, Reduced};
 use crate::timeline::{Snapshot, Tick};
 
@@ -70,7 +69,6 @@ pub struct Versions {
     outdated: usize,
     /// Readers add to this without the file's lock.
     rewound: Arc<Mutex<VecDeque<Rewound>>>,
-    pub stills: Arc<Mutex<Stills>>,
     /// The bytes of one that is spaced out or rewound, as of the last.
     each_weight: usize,
     recent_weight: usize,
@@ -94,7 +92,6 @@ impl Versions {
         (self.spaced.len() + self.rewound.lock().len()) * self.each_weight
             + self.recent_weight
             + self.outdated
-            + self.stills.lock().weight
     }
 
     /// Whether enough patches have come since the last of those that are spaced out.
@@ -151,16 +148,14 @@ impl Versions {
     pub fn keep_recent(&mut self, now: Arc<Reduced>, image: &Image, next: Tick, room: usize) {
         let earlier = self.recent.back().and_then(|it| it.still.as_ref());
         let still = image.still(earlier);
-        let of_still = still.as_ref().map_or(0, |it| it.weight_beside(earlier));
-        still.iter().for_each(|still| self.stills.lock().offer(still, &now, of_still));
-        let weight = unshared_weight(&now, RECENT_UNSHARED) + of_still;
+        let weight =
+            unshared_weight(&now, RECENT_UNSHARED) + still.as_ref().map_or(0, |it| it.weight_beside(earlier));
         self.recent_weight += weight;
         self.recent.push_back(Arc::new(Recent { reduced: now.clone(), still, weight, next }));
         self.trim_recent(&now, room);
     }
 
     fn trim_recent(&mut self, now: &Reduced, room: usize) {
-        self.stills.lock().trim(&now.track, room / 2);
         while let Some(oldest) = self.recent.front()
             && (self.recent.len() > MOST_RECENT
                 || self.recent_weight > room

@@ -191,3 +191,21 @@ fn the_side_in_the_tree_is_read_again_unless_it_has_only_just_been_shown() {
         })
     }
 }
+
+#[test]
+fn the_side_in_the_tree_is_read_again_if_the_session_saw_more_while_it_was_fetched() {
+    run_at(Level::SUPPORTED, async |world| {
+        let (a, b) = (&world.authors[0], &world.authors[1]);
+        let held = land(b, vec![write(&stale_views(&world).await[0], "1\nB\n3\n")]).await;
+        let mut showing = std::pin::pin!(b.sides(&held.met[0].seen));
+        assert!(futures::poll!(&mut showing).is_pending());
+        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        b.observe(&land(a, vec![write(&world.files(a).await[0], "1\n3\n")]).await.token).unwrap();
+        let shown = showing.await.unwrap();
+        assert_eq!(shown.text.unwrap(), "1\nA\n3\n");
+        assert_eq!(
+            b.choose(&shown.seen, Choice::Keep("A".into()), "").await.unwrap_err().code,
+            Code::Invalid
+        );
+    })
+}

@@ -35,8 +35,8 @@ pub(crate) struct Reading {
     /// The notes that a held change would delete or bring back.
     pub notes: Vec<FileView>,
     pub cut: Token,
-    /// If it was read at the present: when that answer came, and the session's token then.
-    pub current: Option<(Instant, Token)>,
+    /// If it was read at the present: when that answer came.
+    pub current: Option<Instant>,
     /// What the node sent along, and is not among the above.
     pub enclosed: Enclosures,
 }

@@ -5,11 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ogv_core::api::Target;
-use ogv_core::{
-    Code, ConflictId, ConflictKind, FileId, Proposal, Result, Source, Token, Wanted, fail, split_lines,
-};
+use ogv_core::{Code, ConflictId, ConflictKind, FileId, Proposal, Result, Source, Wanted, fail, split_lines};
 use ogv_edit::{Decision, KeptSide, Loss};
-use tokio::time::Instant;
 
 use crate::deciding::decide::parties;
 use crate::deciding::reading::{Reading, deciding, open};
@@ -72,8 +69,8 @@ impl Snapshot {
         decision: &Decision,
     ) -> Result<()> {
         let &Decision::Keep(kept) = decision else { return Ok(()) };
-        let is_fresh = |(at, token): &(Instant, Token)| at.elapsed() < FRESH && *token == self.live().token();
-        if reading.current.as_ref().is_some_and(is_fresh) {
+        let is_fresh = reading.current.is_some_and(|at| at.elapsed() < FRESH);
+        if is_fresh && reading.cut.packs.covers(&self.live().token().packs) {
             return Ok(());
         }
         for (then, conflict) in reading.case().files() {

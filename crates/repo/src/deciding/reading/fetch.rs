@@ -26,7 +26,7 @@ impl Snapshot {
     ) -> BoxFuture<'_, Result<(Reading, Token)>> {
         Box::pin(async move {
             let (view, enclosed, token) = self.dossier(file, conflicts.clone(), with_messages).await?;
-            let current = (!self.is_exact()).then(|| (tokio::time::Instant::now(), self.token()));
+            let current = (!self.is_exact()).then(tokio::time::Instant::now);
             let reading = self.at(token.clone()).read_around(view, enclosed, id, conflicts).await?;
             Ok((Reading { current, ..reading }, token))
         })

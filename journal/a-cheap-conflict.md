@@ -20,7 +20,7 @@ All figures are from a busy machine, with three nodes and the load on four cores
 | Its sides at the cut of the listing, which took a rewind | At the present, unless the conflict has been closed | The hot file: dossiers took 383 µs an operation, and now 271 |
 | The file again, to see that the kept side stands | Not within 5 ms of the dossier | 7.5 calls for a held edit became 6.6 † |
 | All of a file's conflicts, to decide eight | A short page from a random id: `sample_conflicts` | With 250 open, lists took 70 µs an operation, and now 14. A sample costs the same at any number. |
-| The whole file as the held author had read it, for the [count](counting-a-decisions-lines.md) | What readers were sent at about that time: `Roughly` | 3.5 to 5.7 ms a count became 0.8, and 13 in an overload before |
+| The whole file as the held author had read it, for the [count](counting-a-decisions-lines.md) | The same. What readers were sent at about that time was [taken out again](#why-the-rough-count-went). | 3.5 to 5.7 ms a count became 0.8 while it was in, and 13 in an overload before |
 | The whole file, twice, to learn that it came too late | A dossier of a closed conflict has no lines | Not measured alone |
 
 Together, side by side with the build before them, in `fleet` with 250 edits a second to the hot file and 250 conflicts left open, for 50 s:
@@ -47,10 +47,16 @@ To read exactly there, a view takes a second's edits back out of a track, at abo
 | Rewind to a cut that the view has passed through | Versions of 20 s ago are hundreds of edits apart. |
 | Bound the count from the present view | It is needed for texts such as `Ok(())` that the file has dozens of times, where no bound decides. |
 
-So a crowded, busy file keeps what its readers were sent, every eight edits for a minute. Those share nearly all their bytes. The count takes the last one from before the view had the cut's last pack.
-That is no further from what the author read than the exact cut was, and a move changes no count. Any other file is still read exactly, and so is every file for the check of a merged file.
+So in `943038d0` a crowded, busy file kept what its readers were sent, every eight edits for a minute. Those share nearly all their bytes. The count took the last one from before the view had the cut's last pack.
+We thought that no further from what the author read than the exact cut was, and a move changes no count.
 
-At first one stood only for 128 edits or 250 ms. A stall leaves wider gaps, so it missed just when the cluster was behind: 6.6 ms a count. It now stands for up to a second, if the file was busy throughout. That was not timed again.
+At first one stood only for 128 edits or 250 ms. A stall leaves wider gaps, so it missed just when the cluster was behind: 6.6 ms a count. It then stood for up to a second, if the file was busy throughout. That was not timed again.
+
+### Why the rough count went
+
+An edit that adds or removes an equal line does change a count. With one just before the contest, the same `--all` was refused on a calm file and doubled a line on a busy one.
+The count has since been made [to bear an early version](counting-a-decisions-lines.md#equal-lines-elsewhere). But a version that is too early still lacks a new line that a third author goes on to move, and then the answer would depend on what one node happens to keep.
+So the file is read exactly again, at the cost given above. The figures of this page are from before that.
 
 ## Where it stands
 
@@ -82,4 +88,5 @@ The simulator's budgets count 6 calls for a held edit and its decision in every 
 - An old conflict's stretch widens as its lines are rewritten, and a keep fetches the operation of each who has written there since. Arbiters on the hot file are sent about 30 kB of sides and 20 of operations.
 - A dossier has the whole operation of each contender, for its message, and a keep reads all that a rival change did in other files.
 - An undo fetches the writers of the lines that it brings back, if others have since removed some of the undone lines.
+- The count reads a busy file at a past cut.
 - A closed conflict's sides, and Python's decisions on a listing, are read at the listing's cut. That is cheap for 4 s.

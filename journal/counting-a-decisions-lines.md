@@ -62,6 +62,23 @@ The benchmark ran on one node at 400 operations a second, for 25 s, with seeds 1
 - **That a line of that version was read.** An edit that an undo holds again is signed after its rival. Two scripts and 4 of 120 detours were refused for the rival's own line. A line that goes is now no evidence of itself.
 - **That the changes of several held edits can be summed side by side.** Two that are built on one each show its lines, and each may remove another of them. They are joined first.
 
+## Equal lines elsewhere
+
+The bound took B as a number. If a third author had removed an equal line elsewhere since, that made room for a doubled one. We had thought that a version which is too old could only cause a refusal, but it has such lines too.
+With authors in three regions, a twin that was removed just *before* the read excused a doubling in six tries of six.
+
+So B now leaves out the lines that are gone for good: they neither stand, nor does the decision have them in hand. On main a new line that stays, and is no rival's, likewise stands for no lost one.
+A branch cannot tell a rival's new line from a bystander's, so there only the first holds.
+
+Random moves and rewrites of one line were each decided beside a twin that stood, came or went after the contest. No more were refused where it stood, came or was absent.
+
+| The twin went | Before: doubled; refused | After |
+|---|---|---|
+| On main, of 166 | 31; 0 | 0; 31 |
+| On a branch, of 130 | 45; 0 | 2; 43 |
+
+In those two, main as a whole had removed two of the lines and added one, and the keep brought back the twin as if that had been the one to move.
+
 ## A new line between two rewrites
 
 A keep removed a third author's line if it replaced both neighbours, on main and on a branch alike. The plan was to spare it in `overlay`, but that also serves Git's import, and would have spared a moved line that the kept side brings back.

@@ -28,7 +28,10 @@ fn keeping_all_doubles_no_line_whose_twin_had_just_gone() {
             world.land('D', [splice(&file, 3008..3009, "")]).await;
             let read = world.read("f").await;
             world.land('A', [splice(&read, 3001..3002, ""), splice(&read, 3005..3005, "lock")]).await;
-            let held = world.land('B', [splice(&read, 2998..2998, "lock"), splice(&read, 3001..3002, "")]).await.conflicts[0];
+            let held = world
+                .land('B', [splice(&read, 2998..2998, "lock"), splice(&read, 3001..3002, "")])
+                .await
+                .conflicts[0];
             edit_elsewhere(before..100).await;
 
             let conflict = world.open().await.into_iter().find(|it| it.id == held).unwrap();

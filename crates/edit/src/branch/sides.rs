@@ -420,12 +420,17 @@ impl Draft {
                 .ok_or_else(|| clash("the two sides change the same lines"))?,
         };
         if has_lines && (wins || *on_clash == OnClash::Both) {
-            let [read, wanted, now] = all.map(|view| view.map_or(&[][..], |it| &it.lines.text));
-            if let Some(fault) = miscounts([read, wanted, now, &join(&merged)]).first() {
+            let [read, wanted, now] = all.map(lines);
+            let [wants, stands, has] = [&wanted, &now, &merged].map(|it| FxHashSet::from_iter(ids(it)));
+            let is_gone = |id| wants.contains(&id) && !stands.contains(&id) && !has.contains(&id);
+            let gone = Vec::from_iter(read.iter().filter(|it| it.id().is_some_and(is_gone)).cloned());
+            let texts = all.map(|view| view.map_or(&[][..], |it| &it.lines.text));
+            if let Some(fault) =
+                miscounts([texts[0], texts[1], texts[2], &join(&merged)], &join(&gone)).first()
+            {
                 return Err(fault.refusal(&last.path));
             }
             if let Some(view) = all[2] {
-                let [read, wanted, now] = all.map(lines);
                 self.deciding.tally.add(view, balance(&read, &wanted), balance(&now, &merged), |_| false);
             }
         }

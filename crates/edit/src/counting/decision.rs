@@ -31,23 +31,53 @@ pub struct Recount {
     path: RepoPath,
     /// The lines that go although no side of theirs has them. An edit that an undo holds again is signed after those.
     unseen: FxHashSet<LineId>,
-    /// In the order of their texts. Each has the least that was `read`.
-    counts: Vec<(Vec<u8>, Count)>,
+    /// In the order of their texts.
+    doubts: Vec<Doubt>,
+}
+
+/// One text's count, with the least that was `read`, and its lines.
+#[derive(Clone, Debug)]
+struct Doubt {
+    text: Vec<u8>,
+    count: Count,
+    lines: Twins,
+}
+
+/// Some lines of one text.
+#[derive(Clone, Debug, Default)]
+struct Twins {
+    /// Those that were surely read.
+    read: FxHashSet<LineId>,
+    /// Those that stand, or that the decision may bring back.
+    at_hand: FxHashSet<LineId>,
+    /// Those that stand and stay, and that no rival has written.
+    bystanders: FxHashSet<LineId>,
 }
 
 impl Recount {
-    /// Refuses the decision unless it adds up, given the file as the authors of those edits had `read` it.
-    pub fn check(&self, read: &FileView) -> Result<()> {
-        let mut found = FxHashMap::from_iter(self.counts.iter().map(|(text, _)| (&text[..], 0)));
-        for line in
-            each_line(read, &read.lines).filter(|it| it.id().is_none_or(|id| !self.unseen.contains(&id)))
-        {
-            found.get_mut(counted(&line.text)).into_iter().for_each(|count| *count += 1);
+    /// Refuses the decision unless it adds up, given the file as it was when the authors of those edits read it, or earlier.
+    pub fn check(&self, then: &FileView) -> Result<()> {
+        let mut found =
+            FxHashMap::from_iter(self.doubts.iter().map(|it| (&it.text[..], FxHashSet::default())));
+        for line in each_line(then, &then.lines) {
+            if let Some(ids) = found.get_mut(counted(&line.text)) {
+                ids.extend(line.id().filter(|id| !self.unseen.contains(id)));
+            }
         }
-        let fault = |(text, count): &(Vec<u8>, Count)| {
-            Count { read: count.read.max(found[&text[..]]), ..*count }.fault(text)
-        };
-        self.counts.iter().find_map(fault).map_or(Ok(()), |it| Err(it.refusal(&self.path)))
+        let fault = self.doubts.iter().find_map(|it| it.fault(&found[&it.text[..]]));
+        fault.map_or(Ok(()), |it| Err(it.refusal(&self.path)))
+    }
+}
+
+impl Doubt {
+    /// It matters little how early the version is in which these lines were `found`: what others have done to equal lines
+    /// since then excuses nothing.
+    fn fault(&self, found: &FxHashSet<LineId>) -> Option<Miscount> {
+        // A line that was moved in between is in both, under two ids.
+        let (read, either) = (self.count.read.max(found.len()), found | &self.lines.read);
+        let gone = read.saturating_sub(either.intersection(&self.lines.at_hand).count());
+        let come = either.len() + self.lines.bystanders.difference(&either).count() - read;
+        Count { read, gone, come, ..self.count }.fault(&self.text)
     }
 }
 
@@ -82,7 +112,8 @@ impl Draft {
             return Ok(());
         }
         let bases = || parties.taken.iter().flat_map(|it| sides(it)).map(|it| &it.base);
-        let mut unseen = FxHashSet::from_iter(rewrite.removed()?.into_iter().filter_map(Line::id));
+        let going = FxHashSet::from_iter(rewrite.removed()?.into_iter().filter_map(Line::id));
+        let mut unseen = going.clone();
         bases().flat_map(|it| line_ids(view, it)).for_each(|id| _ = unseen.remove(&id));
         // A base may have a line that a rival wrote or kept, if a later rival has widened its stretch.
         let rivals = parties.rivals.iter().map(|it| view.source(it.source).edit);
@@ -90,12 +121,16 @@ impl Draft {
         let is_old = |id: &LineId| !unseen.contains(id) && !rivals.contains(&id.0);
         // Or one that a third author has written there since.
         let signed = parties.taken.iter().map(|it| view.source(it.source).stamp).max().unwrap_or(u64::MAX);
-        let mut read = FxHashMap::<Vec<u8>, FxHashSet<LineId>>::default();
-        let shown = bases().flat_map(|it| each_line(view, it)).chain(removed_by(view, parties.rivals));
-        for line in shown.filter(|it| it.origin.is_some_and(|(writer, _)| writer.stamp <= signed)) {
-            if counts.contains_key(counted(&line.text)) {
-                read.entry(counted(&line.text).to_vec()).or_default().extend(line.id().filter(is_old));
+        let mut twins = FxHashMap::from_iter(counts.keys().map(|&text| (text, Twins::default())));
+        for line in bases().flat_map(|it| each_line(view, it)).chain(removed_by(view, parties.rivals)) {
+            if let Some(twins) = twins.get_mut(counted(&line.text)) {
+                let is_earlier = line.origin.is_some_and(|(writer, _)| writer.stamp <= signed);
+                twins.read.extend(line.id().filter(|id| is_earlier && is_old(id)));
+                twins.at_hand.extend(line.id());
             }
+        }
+        for (line, _) in rewrite.balance() {
+            twins.get_mut(counted(&line.text)).into_iter().for_each(|it| it.at_hand.extend(line.id()));
         }
         // Whoever saw one line of an edit saw the others.
         let seen = bases().flat_map(|it| &it.origins).map(|run| run.edit).chain([0]);
@@ -110,19 +145,16 @@ impl Draft {
             |at: usize| is_on_the_tree && makers.iter().skip(at).take(2).any(|it| seen.contains(it));
         let (sieve, file) = (Sieve::of(counts.keys().copied()), split_lines(&view.lines.text));
         for (at, text) in file.map(counted).enumerate().filter(|(_, text)| sieve.may_have(text)) {
-            if let Some((count, _)) = counts.get_mut(text) {
+            if let (Some((count, _)), Some(twins)) = (counts.get_mut(text), twins.get_mut(text)) {
                 count.now += 1;
-                let old = rewrite
-                    .standing
-                    .at(at)
-                    .id()
-                    .filter(|id| seen.contains(&id.0) && is_old(id) && has_stood(at));
-                read.entry(text.to_vec()).or_default().extend(old);
+                let id = rewrite.standing.at(at).id();
+                twins.read.extend(id.filter(|id| seen.contains(&id.0) && is_old(id) && has_stood(at)));
+                twins.at_hand.extend(id);
+                twins.bystanders.extend(id.filter(|id| !going.contains(id) && !rivals.contains(&id.0)));
             }
         }
         let mut counts = Vec::from_iter(counts.into_iter().map(|(text, (count, more))| {
-            let (read, merged) =
-                (read.get(text).map_or(0, |it| it.len()), count.now.saturating_add_signed(more));
+            let (read, merged) = (twins[text].read.len(), count.now.saturating_add_signed(more));
             (text.to_vec(), Count { read, merged, ..count })
         }));
         counts.sort_by(|a, b| a.0.cmp(&b.0));
@@ -149,13 +181,18 @@ impl Draft {
             let cuts =
                 places.map(|at| Cut::from_iter([Position { number: at.number.saturating_sub(1), ..at }]));
             let before_rivals = cuts.reduce(|all, next| all.meet(&next)).unwrap_or_default();
+            let doubt = |(text, count): (Vec<u8>, Count)| Doubt {
+                lines: twins.remove(&text[..]).unwrap_or_default(),
+                text,
+                count,
+            };
             self.deciding.recounts.push(Recount {
                 file: view.file,
                 edits,
                 before_rivals,
                 path,
                 unseen,
-                counts,
+                doubts: counts.into_iter().map(doubt).collect(),
             });
         }
         Ok(())

@@ -29,6 +29,10 @@ pub(crate) fn counted_lines(text: &[u8]) -> Vec<&[u8]> {
 pub(crate) struct Count {
     /// In the version that the changes were made on.
     pub read: usize,
+    /// How many of those others have removed for good. That makes no room for a line which is doubled elsewhere.
+    pub gone: usize,
+    /// How many others have added since, and stay. None of those stands for a line which is lost elsewhere.
+    pub come: usize,
     /// How many of the very lines that they put in a rival has put in too, as an equal undo does. Those are as good as read.
     pub shared: usize,
     /// By how many they raise that.
@@ -56,9 +60,9 @@ impl Count {
     /// The lines that were there then and are there now stay, but for those that the changes remove. And no more are
     /// there than now or then, but for those that they add. A text that is new since then may come and go freely.
     pub fn fault(&self, text: &[u8]) -> Option<Miscount> {
-        let (Self { added, removed, now, merged, .. }, read) = (*self, self.read + self.shared);
-        let is_lost = merged + removed < now.min(read);
-        let is_doubled = merged > now.max(read.saturating_sub(removed)) + added;
+        let (Self { gone, come, added, removed, now, merged, .. }, read) = (*self, self.read + self.shared);
+        let is_lost = merged + removed < now.min(read + come);
+        let is_doubled = merged > now.max(read.saturating_sub(removed + gone)) + added;
         (read > 0 && !self.is_common() && (is_lost || is_doubled))
             .then(|| Miscount { text: text.to_vec(), is_lost })
     }
@@ -86,10 +90,11 @@ impl Miscount {
 }
 
 /// The texts that do not add up, in order. A change from `read` to `wanted` was made again in `now`, and gave `merged`.
-/// Each is the text of a whole file.
-pub fn miscounts([read, wanted, now, merged]: [&[u8]; 4]) -> Vec<Miscount> {
-    let mut counts = FxHashMap::<&[u8], [usize; 4]>::default();
-    for (version, text) in [read, wanted, now, merged].into_iter().enumerate() {
+/// Each is the text of a whole file. `gone` has the lines that only the first two have: others have removed them, and the
+/// merge leaves them out.
+pub fn miscounts([read, wanted, now, merged]: [&[u8]; 4], gone: &[u8]) -> Vec<Miscount> {
+    let mut counts = FxHashMap::<&[u8], [usize; 5]>::default();
+    for (version, text) in [read, wanted, now, merged, gone].into_iter().enumerate() {
         let lines = split_lines(text).map(counted).filter(|it| is_worded(it));
         lines.for_each(|line| counts.entry(line).or_default()[version] += 1);
     }
@@ -98,9 +103,9 @@ pub fn miscounts([read, wanted, now, merged]: [&[u8]; 4]) -> Vec<Miscount> {
         [wanted, now].into_iter().for_each(|side| blocks.add(&[[read, side].map(counted_lines)]));
         blocks
     });
-    let fault = |(text, [read, wanted, now, merged]): (&[u8], [usize; 4])| {
+    let fault = |(text, [read, wanted, now, merged, gone]): (&[u8], [usize; 5])| {
         let (added, removed) = (wanted.saturating_sub(read), read.saturating_sub(wanted));
-        let count = Count { read, added, removed, now, merged, ..Count::default() };
+        let count = Count { read, gone, added, removed, now, merged, ..Count::default() };
         count.fault(text).and_then(|_| Count { is_in_blocks: blocks.have(text), ..count }.fault(text))
     };
     let mut faults = Vec::from_iter(counts.into_iter().filter_map(fault));
@@ -115,7 +120,7 @@ mod tests {
     /// Each character is a line. A lost one is marked with `-`, and a doubled one with `+`.
     fn faults(versions: [&str; 4]) -> String {
         let texts = versions.map(|it| String::from_iter(it.chars().flat_map(|line| [line, '\n'])));
-        let found = miscounts(texts.each_ref().map(String::as_bytes)).into_iter();
+        let found = miscounts(texts.each_ref().map(String::as_bytes), b"").into_iter();
         found
             .map(|it| {
                 format!("{}{}", if it.is_lost { '-' } else { '+' }, String::from_utf8(it.text).unwrap())
@@ -159,6 +164,6 @@ mod tests {
     fn endings_marks_and_punctuation_do_not_count() {
         assert_eq!(faults(["a}", "a}", "}a", "}a}"]), "");
         let marked = "\u{feff}a\r\nb".as_bytes();
-        assert_eq!(miscounts([marked, marked, marked, b"x\na\nb\n"]), []);
+        assert_eq!(miscounts([marked, marked, marked, b"x\na\nb\n"], b""), []);
     }
 }

@@ -79,6 +79,12 @@ Random moves and rewrites of one line were each decided beside a twin that stood
 
 In those two, main as a whole had removed two of the lines and added one, and the keep brought back the twin as if that had been the one to move.
 
+It costs refusals on the hot file, which has `Ok(())` and `} else {` about a hundred times each, and where a third of those come and go within a conflict's life. The old verdict there followed the sign of that drift.
+Side by side on busy cores, in `fleet` with 150 edits a second to that file, `not_taken` went from 27 beside 576 decisions to 56 beside 613. Nothing moves in that load, so all of those were needless.
+We tried to let a line in a bystander's block of four or more take a gone one's place. That gave 41 against 21, as some equal line always comes in a small edit too, so it was left out.
+
+In another such run, 37 of 44 reads of the earlier version ended in a refusal. Many could be refused with no read, since an equal line that stays is stamped after the held edit. That is not built.
+
 ## A new line between two rewrites
 
 A keep removed a third author's line if it replaced both neighbours, on main and on a branch alike. The plan was to spare it in `overlay`, but that also serves Git's import, and would have spared a moved line that the kept side brings back.

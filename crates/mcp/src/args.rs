@@ -176,6 +176,16 @@ arguments! {
         pub seconds: u64,
         /// From the last answer of this tool.
         pub after: Option<String>,
+        /// Hear of this branch, in place of the one that you are on.
+        pub branch: Option<String>,
+        /// Hear of all branches.
+        #[serde(default)]
+        pub branches: bool,
+        /// Of those, the ones whose names start so.
+        pub prefix: Option<String>,
+        /// Of those, the ones with your work.
+        #[serde(default)]
+        pub mine: bool,
     }
 
     /// Give `path`, and one of: `old` with `new`, `content`, `move_to` or `delete`.

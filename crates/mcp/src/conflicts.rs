@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ogv_client::reader::Reader;
 use ogv_client::report::Conflict;
-use ogv_client::{Client, Listing, Taken, Update, Watching};
+use ogv_client::{Client, Listing, Taken, Update, WatchedBranches, Watching};
 use ogv_core::{Result, fail};
 
 use crate::Agent;
@@ -68,7 +68,16 @@ impl Agent {
     }
 
     pub async fn wait_for_news(&self, asked: args::Wait) -> Result<String> {
-        let client = &self.latest().await?;
+        let here = self.client().await?;
+        let (client, author) = (&here.on_main(), here.signer().author);
+        let branch = asked.branch.as_deref().or(here.branch_name().filter(|_| !asked.branches));
+        let branches = WatchedBranches::asked(
+            branch,
+            asked.branches,
+            asked.prefix.as_deref(),
+            asked.mine.then_some(author),
+        )?;
+        client.latest().await?;
         let since = match &asked.after {
             Some(token) => client.at_own_tree_of(token).await?.token(),
             None => self.memory().await.heard.get_or_insert_with(|| client.token()).clone(),
@@ -79,14 +88,18 @@ impl Agent {
         {
             return Ok(page_of_news(&mut memory.untold, &since));
         }
-        let watching = Watching { scope: Default::default(), author: Some(client.signer().author) };
+        let watching = Watching { scope: Default::default(), author: Some(author) };
         let wait = Duration::from_secs(asked.seconds).min(LONGEST_WAIT);
-        let update = client.news_within(since.clone(), &watching, wait).await?;
+        let update = match &branches {
+            None => client.news_within(since.clone(), &watching, wait).await?,
+            Some(branches) => client.all_news_within(since.clone(), &watching, branches, wait).await?,
+        };
         let update = Update { since, ..update };
         let mut setbacks = client.setbacks_in(&update).await?;
         setbacks.retain(|it| it.how != Taken::Removed);
         if update.is_empty() && setbacks.is_empty() {
-            return Ok("Nothing new has happened to your edits.".into());
+            let what = if branches.is_some() { "edits or branches" } else { "edits" };
+            return Ok(format!("Nothing new has happened to your {what}."));
         }
         let notices =
             update.notices.iter().map(|it| (it.op, &it.path, word(it.happened), it.conflict, &it.by));
@@ -97,6 +110,7 @@ impl Agent {
                 String::from_iter(by.iter().map(|by| format!(", by {} of {}", by.op.short(), page::who(by))));
             format!("{} in {}: {what}{conflict}{by}", op.short(), one_line(path))
         });
+        let rows = rows.chain(update.branches.iter().map(|event| format!("branch {}", one_line(event))));
         let (rows, mut memory) = (Vec::from_iter(rows), self.memory().await);
         (memory.heard, memory.untold) = (Some(update.token.clone()), rows);
         Ok(page_of_news(&mut memory.untold, &update.token))

@@ -114,6 +114,7 @@ impl Agent {
 
     /// What it has read elsewhere is no ground for a change there.
     fn go_to(&self, there: Client, memory: &mut Memory) {
+        memory.heard.get_or_insert_with(|| there.first_token().unwrap_or(there.token()));
         *self.place.lock() = Some(there);
         memory.searches = Default::default();
         memory.reader.leave();

@@ -171,7 +171,7 @@ impl Agent {
         self.answer(unless_cancelled(&call, self.show_operation(show)).await)
     }
 
-    /// Hear what has happened to your edits since: held, contested, decided or removed. It can wait for that.
+    /// Hear what has happened to your edits since: held, contested, decided or removed. And to your branch: reviews, tests, its merge. It can wait for that.
     #[tool(annotations(read_only_hint = true, open_world_hint = false))]
     async fn wait(&self, call: Call, Parameters(wait): Parameters<args::Wait>) -> Answer {
         self.answer(unless_cancelled(&call, self.wait_for_news(wait)).await)

@@ -8,7 +8,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::TryFutureExt;
 use futures::{StreamExt, TryStreamExt};
-use ogv_client::{Choice, Difference, Grain, Home, Listing, Options, Plan, Search, Undo, Watching, read_key};
+use ogv_client::{
+    Choice, Difference, Grain, Home, Listing, Options, Plan, Search, Undo, WatchedBranches, Watching,
+    read_key,
+};
 use ogv_core::api::{BranchFilter, Content, Searching};
 use ogv_core::{Code, Entry, Grant, Kind, Limits, Result, Wanted, fail};
 use pyo3::exceptions::{PyTimeoutError, PyValueError};
@@ -691,14 +694,25 @@ impl Client {
         py: Python<'_>,
         path: Option<Place>,
         mine: bool,
+        branches: (Option<String>, bool, Option<String>),
         since: String,
         timeout: f64,
     ) -> PyResult<Job> {
         let watching =
             Watching { scope: Place::scope(path), author: mine.then_some(self.client.signer().author) };
-        let (timeout, held) = (seconds(timeout)?, self.held(py)?);
+        let ((branch, branches, prefix), timeout, held) = (branches, seconds(timeout)?, self.held(py)?);
         let work = async move |client: ogv_client::Client| {
-            client.update_within(client.at_own_tree_of(&since).await?.token(), &watching, timeout).await
+            let since = client.at_own_tree_of(&since).await?.token();
+            match WatchedBranches::asked(branch.as_deref(), branches, prefix.as_deref(), watching.author)? {
+                None => client.update_within(since, &watching, timeout).await,
+                Some(_) if !watching.scope.0.is_empty() => {
+                    ogv_core::fail!(Invalid, "a watch of branches takes no path"; "leave it out")
+                }
+                Some(watched) => {
+                    let update = client.branch_news_within(since, &watched, timeout).await?;
+                    Ok(Some(update).filter(|update| !update.is_empty()))
+                }
+            }
         };
         Ok(self
             .job(work, move |py, update| update.map_or(Ok(py.None()), |it| records::update(py, &held, it))))

@@ -165,5 +165,9 @@ pub fn update(py: Python<'_>, client: &Py<Client>, update: Update) -> Made {
             (conflict.map(|id| id.to_string()), by.as_ref().map(|it| one_credit(py, it)).transpose()?);
         record!(py, Notice, op.to_string(), Text::from(path), word(json!(happened)), conflict, by)
     })?;
-    record!(py, Update, update.token.to_string(), changed, conflicted, opened, notices)
+    let branches = each(py, update.branches, |it| {
+        let (state, op) = (it.state.map(|state| state.to_string()), it.op.map(|op| op.to_string()));
+        record!(py, BranchEvent, it.name, word(json!(it.event)), state, it.author, op, it.test)
+    })?;
+    record!(py, Update, update.token.to_string(), changed, conflicted, opened, notices, branches)
 }

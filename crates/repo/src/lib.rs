@@ -65,5 +65,6 @@ pub use search::{Found, by_name};
 pub use session::Unconfirmed;
 pub use snapshot::{Cluster, Snapshot};
 pub use undoing::undo::{Undo, Undone};
+pub use watching::branches::{BranchEvent, BranchHappened, WatchedBranches};
 pub use watching::setbacks::{Setback, Taken};
 pub use watching::watch::{Happened, Notice, Update, Watching};

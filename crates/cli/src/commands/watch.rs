@@ -4,23 +4,24 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use ogv_client::report::Credit;
-use ogv_client::{Happened, Notice, Update, Watching};
+use ogv_client::{Happened, Notice, Update, WatchedBranches, Watching};
 use serde_json::json;
 
 use crate::context::Context;
 use crate::describe::{self, Names, Who};
-use crate::options::MainArgs;
 use crate::output::{Out, Safe, hint, style};
 
-/// Print changes and conflicts as they happen, until stopped or until --timeout
+/// Print changes and conflicts, or the events of branches, as they happen, until stopped or until --timeout
 ///
 /// With --json, each update is one line, and has the token from which to go on with no gap.
 #[derive(clap::Args)]
-#[command(after_help = "Examples:\n  ogv watch src\n  ogv watch --after TOKEN --json")]
+#[command(
+    after_help = "Examples:\n  ogv watch src\n  ogv watch --branch fix\n  ogv watch --after TOKEN --json"
+)]
 pub struct Args {
     /// Watch only here
     path: Option<PathBuf>,
-    /// Only what happens to your edits: held, contested, decided or removed
+    /// Only what happens to your edits: held, contested, decided or removed. With --branches, only those with your work
     #[arg(long)]
     mine: bool,
     /// Start from this token or tag [default: now]
@@ -29,25 +30,46 @@ pub struct Args {
     /// Stop after this many updates
     #[arg(short = 'n', long, value_name = "N")]
     limit: Option<usize>,
-    #[command(flatten)]
-    main: MainArgs,
+    /// Follow this branch's work, reviews, tests and merge. `main` is main, although the working copy is on a branch
+    #[arg(long, value_name = "NAME")]
+    branch: Option<String>,
+    /// Follow every branch
+    #[arg(long)]
+    branches: bool,
+    /// With --branches, only those whose names start with this
+    #[arg(long, value_name = "TEXT")]
+    prefix: Option<String>,
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let scope = cx.scope(args.path.as_deref())?;
     let client = cx.connect_latest().await?;
-    args.main.require("watch", cx)?;
+    let author = args.mine.then_some(client.signer().author);
+    let branches =
+        WatchedBranches::asked(args.branch.as_deref(), args.branches, args.prefix.as_deref(), author)?;
+    if branches.is_some() && args.path.is_some() {
+        return Err(ogv_core::error!(Invalid, "a watch of branches takes no path"; "leave it out").into());
+    } else if branches.is_none() && args.branch.is_none() {
+        let hint = "give `--branch main` if you mean main, or `--branch NAME` for a branch's events";
+        cx.require_main("watch").map_err(|it| it.with_hint(hint))?;
+    }
     let mut since = if let Some(after) = &args.after {
         crate::options::at_cut(&client, after).await?.token()
     } else {
         client.token()
     };
     hint(format!("watching from {since}"));
-    let watching = Watching { scope, author: args.mine.then_some(client.signer().author) };
+    let watching = Watching { scope, author };
     let (mut out, began, timeout) = (cx.out(), Instant::now(), cx.timeout.unwrap_or(Duration::MAX));
     for _ in 0..args.limit.unwrap_or(usize::MAX) {
         let left = timeout.saturating_sub(began.elapsed());
-        let Some(update) = client.update_within(since, &watching, left).await? else { break };
+        let update = match &branches {
+            Some(branches) => client.branch_news_within(since, branches, left).await?,
+            None => client.news_within(since, &watching, left).await?,
+        };
+        if update.is_empty() {
+            break;
+        }
         write(&mut out, &update, cx.json)?;
         out.flush()?;
         since = update.token;
@@ -82,7 +104,7 @@ fn write(out: &mut Out, update: &Update, as_json: bool) -> Result<()> {
         });
         return out.json(&json!({
             "changes": Vec::from_iter(changes), "conflicts": Vec::from_iter(conflicts),
-            "notices": Vec::from_iter(notices), "token": update.token.to_string(),
+            "notices": Vec::from_iter(notices), "branches": update.branches, "token": update.token.to_string(),
         }));
     }
     let palette = out.palette;
@@ -113,6 +135,9 @@ fn write(out: &mut Out, update: &Update, as_json: bool) -> Result<()> {
         };
         let by = String::from_iter(by.iter().map(|by| format!(", by {} of {}", by.op.short(), Who(by))));
         writeln!(out, "{word:9} {}: your edit {} {sentence}{by}", Safe::new(&path.0), op.short())?;
+    }
+    for event in &update.branches {
+        writeln!(out, "{:9} {}", "branch", Safe::new(&event.to_string()))?;
     }
     Ok(())
 }

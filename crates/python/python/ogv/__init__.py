@@ -3,6 +3,7 @@
 from ogv._native import Change, Edit, File, create, move_directory
 from ogv._records import (
     Branch,
+    BranchEvent,
     BranchFile,
     BranchSummary,
     Changed,
@@ -35,6 +36,7 @@ from ogv._repository import AsyncRepository, Repository, connect, connect_async
 __all__ = [
     "AsyncRepository",
     "Branch",
+    "BranchEvent",
     "BranchFile",
     "BranchSummary",
     "Change",

@@ -214,7 +214,12 @@ class Client:
     def pick(self, op: str, *, dry_run: bool = False, message: str = "") -> Job[Landed]: ...
     def rules(self) -> Job[list[Rule]]: ...
     def next_update(
-        self, path: _Path | None, mine: bool, since: str, timeout: float
+        self,
+        path: _Path | None,
+        mine: bool,
+        branches: tuple[str | None, bool, str | None],
+        since: str,
+        timeout: float,
     ) -> Job[Update | None]: ...
 
 def create(path: _Path, content: _Text, *, mode: _Mode = "file", anew: bool = False) -> Edit: ...

@@ -295,6 +295,21 @@ class Notice:
 
 
 @dataclass(slots=True)
+class BranchEvent:
+    """Something that has happened to a branch."""
+
+    name: str
+    event: str
+    """`opened`, `changed`, `approved`, `rejected`, `passed`, `failed`, `merged`, `held`, `closed`, `stuck` or `unstuck`."""
+    state: str | None
+    """The state that it has come to, or that was reviewed, tested or merged."""
+    author: str | None
+    op: str | None
+    test: str | None
+    """The name of the test that passed or failed."""
+
+
+@dataclass(slots=True)
 class Update:
     token: str
     """Watching after this goes on with no gap."""
@@ -305,6 +320,8 @@ class Update:
     """Those that have opened or gained a contender."""
     notices: list[Notice]
     """With `mine=True`, what has happened to your edits."""
+    branches: list[BranchEvent]
+    """With `branch` or `branches`, what has happened to those."""
 
 
 @dataclass(slots=True)

@@ -68,15 +68,21 @@ class _Watch:
     """Where a watch has got to. It moves only when an update is handed over."""
 
     def __init__(
-        self, client: Client, path: PathLike | None, mine: bool, after: str | None, timeout: float | None
+        self,
+        client: Client,
+        path: PathLike | None,
+        mine: bool,
+        branches: tuple[str | None, bool, str | None],
+        after: str | None,
+        timeout: float | None,
     ) -> None:
         self.client, self.path, self.mine, self.token = client, path, mine, after or client.token
-        self.is_over = False
+        self.branches, self.is_over = branches, False
         self.deadline = math.inf if timeout is None else time.monotonic() + timeout
 
     def job(self) -> Job[Update | None]:
         return self.client.next_update(
-            self.path, self.mine, self.token, max(0, self.deadline - time.monotonic())
+            self.path, self.mine, self.branches, self.token, max(0, self.deadline - time.monotonic())
         )
 
     def hand_over(self, update: Update | None, end: type[Exception]) -> Update:
@@ -160,15 +166,19 @@ class Repository(_Session):
         path: PathLike | None = None,
         *,
         mine: bool = False,
+        branch: str | None = None,
+        branches: bool = False,
+        prefix: str | None = None,
         after: str | None = None,
         timeout: float | None = None,
     ) -> Iterator[Update]:
         """Every change within `path` after a token or tag, or else after `token`.
 
-        With `mine`, only what happens to this key's edits. It waits out outages, but if no node answers when
-        `timeout` is up, it raises an error.
+        With `mine`, only what happens to this key's edits. With `branch`, the events of that branch instead.
+        With `branches`, those of all whose names start with `prefix`, or with `mine` of those that have your work.
+        It waits out outages, but if no node answers when `timeout` is up, it raises an error.
         """
-        return _BlockingWatch(self._client, path, mine, after, timeout)
+        return _BlockingWatch(self._client, path, mine, (branch, branches, prefix), after, timeout)
 
 
 class AsyncRepository(_Session):
@@ -220,11 +230,14 @@ class AsyncRepository(_Session):
         path: PathLike | None = None,
         *,
         mine: bool = False,
+        branch: str | None = None,
+        branches: bool = False,
+        prefix: str | None = None,
         after: str | None = None,
         timeout: float | None = None,
     ) -> AsyncIterator[Update]:
         """As `Repository.watch`."""
-        return _AsyncWatch(self._client, path, mine, after, timeout)
+        return _AsyncWatch(self._client, path, mine, (branch, branches, prefix), after, timeout)
 
 
 def _connecting(

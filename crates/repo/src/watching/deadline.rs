@@ -8,13 +8,13 @@ use ogv_core::{OpId, Result, Token};
 use tokio::time::{sleep, timeout};
 
 use crate::watching::watch::PACE;
-use crate::{Landed, Snapshot, Update, Watching, wrong_reply};
+use crate::{Landed, Snapshot, Update, WatchedBranches, Watching, wrong_reply};
 
 /// The last look tries to reach a node for the client's own timeout, but within these bounds.
 const LAST_LOOK: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(5)];
 
 impl Snapshot {
-    fn for_last_look(&self) -> Snapshot {
+    pub(super) fn for_last_look(&self) -> Snapshot {
         self.live().with_timeout(self.timeout().clamp(LAST_LOOK[0], LAST_LOOK[1]))
     }
 
@@ -61,6 +61,33 @@ impl Snapshot {
         }
         live.observe(&since)?;
         self.for_last_look().update_since(since.clone(), watching).await
+    }
+
+    /// As [`Snapshot::news_within`], but the events of `branches` also end the wait. Both kinds go up to one cut.
+    #[ogv_core::boxed]
+    pub async fn all_news_within(
+        &self,
+        since: Token,
+        watching: &Watching,
+        branches: &WatchedBranches,
+        wait: Duration,
+    ) -> Result<Update> {
+        let (of_files, of_branches) = tokio::select! {
+            biased;
+            news = self.news_within(since.clone(), watching, wait) => (Some(news?), None),
+            news = self.branch_news_within(since.clone(), branches, wait) => (None, Some(news?)),
+        };
+        let exact =
+            self.at(of_files.as_ref().or(of_branches.as_ref()).ok_or_else(wrong_reply)?.token.clone());
+        let branches = match of_branches {
+            Some(update) => update.branches,
+            None => exact.branch_update_since(since.clone(), branches).await?.branches,
+        };
+        let update = match of_files {
+            Some(update) => update,
+            None => exact.update_since(since, watching).await?,
+        };
+        Ok(Update { branches, ..update })
     }
 
     /// A change's outcome once no open conflict names it, or `None` if that is not known after `wait`.

@@ -9,7 +9,7 @@ use ogv_core::{ConflictId, FileId, OpId, RepoPath, Result, Shard, Token};
 use serde::{Deserialize, Serialize};
 
 use crate::report::{Conflict, Credit};
-use crate::{Snapshot, Stream};
+use crate::{BranchEvent, Snapshot, Stream};
 
 /// The least time between two looks, so that a busy repository gives larger updates rather than more.
 pub(crate) const PACE: Duration = Duration::from_millis(50);
@@ -38,6 +38,8 @@ pub struct Update {
     pub opened: Vec<Conflict>,
     /// With an author: what has happened to its edits.
     pub notices: Vec<Notice>,
+    /// In a watch of branches: what has happened to them, by name and then in order.
+    pub branches: Vec<BranchEvent>,
 }
 
 /// Something that happened to an edit.
@@ -74,7 +76,10 @@ pub enum Happened {
 impl Update {
     /// Whether it has no news.
     pub fn is_empty(&self) -> bool {
-        self.changed.is_empty() && self.opened.is_empty() && self.notices.is_empty()
+        self.changed.is_empty()
+            && self.opened.is_empty()
+            && self.notices.is_empty()
+            && self.branches.is_empty()
     }
 }
 

@@ -6,6 +6,7 @@
 //! in `ogv-edit`, and the calls in `ogv-transport`. Front ends parse, call this, and render. What only
 //! the MCP server or a working copy needs is hidden from the reference.
 
+mod attributes;
 mod branch;
 mod claim;
 mod client;
@@ -27,6 +28,7 @@ mod snapshot;
 mod undoing;
 mod watching;
 
+pub use attributes::{ATTRIBUTES_NAME, rules_of_attributes};
 pub use branch::{
     Acted, BRANCH_LABEL, BranchAt, BranchFile, BranchReport, BranchStatus, BranchSummary, Deed, Lack, MAIN,
     ProtectionRule, Queue, QueueJob, QueueRound, Stuck, TestRun, TreeToTest, Verdict,
@@ -60,7 +62,7 @@ pub use landing::plan::{Parcel, Plan, Remake, Staged};
 pub use landing::wish::{Change, Wish, rewritten};
 pub use ogv_edit::{Grain, Left, Versions, Why};
 pub use ogv_transport::{Authors, CheckedOut, INCOMPLETE, Options, Stream, reply, wrong_reply};
-pub use rules::{RULES_PATH, Rules};
+pub use rules::{GENERATE_AGAIN, RULES_PATH, Rules};
 pub use search::{Found, by_name};
 pub use session::Unconfirmed;
 pub use snapshot::{Cluster, Snapshot};

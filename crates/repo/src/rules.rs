@@ -1,4 +1,5 @@
-//! `.ogvrules`: the lists, in which an insertion is an entry and contends with nothing.
+//! `.ogvrules`: the lists, in which an insertion is an entry and contends with nothing, and the generated files,
+//! in which any two edits contend.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,19 +8,36 @@ use ogv_core::RepoPath;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::{Left, Remedy, Rule};
+use crate::{Left, Remedy, Rule, rules_of_attributes};
 
 /// The tracked file, at the root.
-pub const RULES_PATH: &str = ".ogvrules";
+pub const RULES_PATH: &str = ogv_core::api::RULE_PATHS[1];
 /// Every node compiles the rules, so it takes no more than so many, from so many bytes at the file's start.
 const RULES: usize = 1000;
 pub(crate) const RULES_BYTES: usize = 64 << 10;
 
-/// The paths in which insertions at one place are all kept.
+/// What to do about a generated file that two have changed.
+pub const GENERATE_AGAIN: &str = "it is a generated file, which is never merged; take the newest version, generate it again, and land that";
+
+/// The paths that are not merged as others are.
 #[derive(Clone, Default)]
-pub struct Rules(Vec<Rule>);
+pub struct Rules(Vec<(Rule, Kind)>);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    List,
+    Generated,
+    NotGenerated,
+}
 
 impl Rules {
+    /// Those of the root's `.gitattributes`, and then those of `.ogvrules`, whose faults it gives.
+    pub fn of(attributes: &[u8], text: &[u8]) -> (Self, Vec<Left>) {
+        let gits = rules_of_attributes(&RepoPath::default(), attributes).join("\n");
+        let ((Self(first), _), (Self(rest), faults)) = (Self::parse(gits.as_bytes()), Self::parse(text));
+        (Self([first, rest].concat()), faults)
+    }
+
     /// Also gives what is wrong with each line that it has to skip.
     pub fn parse(text: &[u8]) -> (Self, Vec<Left>) {
         let start = String::from_utf8_lossy(&text[..text.len().min(RULES_BYTES)]);
@@ -38,38 +56,48 @@ impl Rules {
                 faults.push(left(index, &format!("it is past the limit of {limits}, as are all after it")));
                 break;
             }
-            let rule = match line.rsplit_once('=').map(|(glob, remedy)| (glob.trim(), remedy.trim())) {
+            let (glob, word) =
+                line.rsplit_once('=').map_or(("", ""), |(glob, word)| (glob.trim(), word.trim()));
+            let (glob, kind) = match (word, glob.strip_prefix('!')) {
+                ("all", _) => (glob, Kind::List),
+                ("whole", None) => (glob, Kind::Generated),
+                ("whole", Some(glob)) => (glob, Kind::NotGenerated),
+                _ => ("", Kind::List),
+            };
+            let rule = match () {
                 _ if line.contains('\0') => Err("it is not in UTF-8".into()),
                 _ if line.is_empty() || line.starts_with('#') => continue,
-                Some((glob, "all"))
-                    if ['"', '\''].iter().any(|&it| glob.starts_with(it) && glob.ends_with(it)) =>
-                {
+                _ if glob.is_empty() => Err("it is not of the form GLOB=all or GLOB=whole".into()),
+                _ if ['"', '\''].iter().any(|&it| glob.starts_with(it) && glob.ends_with(it)) => {
                     Err("a glob takes no quotes; write `\\` before one that is in the path".into())
                 }
-                Some((glob, "all")) if glob.ends_with('/') => {
-                    Err(format!("no file's path ends in `/`; write `{glob}**=all`"))
+                _ if glob.ends_with('/') => {
+                    Err(format!("no file's path ends in `/`; write `{glob}**={word}`"))
                 }
-                Some((glob, "all"))
-                    if glob.contains("//") || glob.split('/').any(|it| matches!(it, "." | "..")) =>
-                {
+                _ if glob.contains("//") || glob.split('/').any(|it| matches!(it, "." | "..")) => {
                     Err("no file's path has `.`, `..` or nothing between two slashes".into())
                 }
-                Some((glob, "all")) if !glob.is_empty() => {
-                    Rule::new(glob, Remedy::All).map_err(|cause| cause.message)
-                }
-                _ => Err("it is not of the form GLOB=all".into()),
+                _ => Rule::new(glob, Remedy::All).map_err(|cause| cause.message),
             };
             match rule {
-                Ok(rule) => rules.push(rule),
+                Ok(rule) => rules.push((rule, kind)),
                 Err(fault) => faults.push(left(index, &fault)),
             }
         }
         (Self(rules), faults)
     }
 
-    /// Whether this file is such a list.
+    /// Whether this file is a list, in which insertions at one place are all kept.
     pub fn keeps_all(&self, path: &RepoPath) -> bool {
-        self.0.iter().any(|rule| rule.matches(path))
+        self.0.iter().any(|(rule, kind)| *kind == Kind::List && rule.matches(path))
+            && !self.is_generated(path)
+    }
+
+    /// Whether two versions of this file must never be blended. The last rule that fits says so.
+    pub fn is_generated(&self, path: &RepoPath) -> bool {
+        let rules = self.0.iter().skip_while(|(_, kind)| *kind != Kind::Generated);
+        let last = rules.filter(|(rule, _)| rule.matches(path)).last();
+        last.is_some_and(|(_, kind)| *kind == Kind::Generated)
     }
 }
 
@@ -83,6 +111,10 @@ pub(crate) struct KnownRules {
 impl KnownRules {
     pub(crate) fn within(&self, age: Duration) -> Option<Arc<Rules>> {
         self.read.lock().as_ref().filter(|(read, _)| read.elapsed() < age).map(|(_, rules)| rules.clone())
+    }
+
+    pub(crate) fn last(&self) -> Option<Arc<Rules>> {
+        self.read.lock().as_ref().map(|(_, rules)| rules.clone())
     }
 
     pub(crate) fn set(&self, rules: Rules) -> Arc<Rules> {

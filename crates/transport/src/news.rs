@@ -1,6 +1,7 @@
-//! What a client has learned from the news that rides on answers: the time, and the feature level.
+//! What a client has learned from the news that rides on answers: the time, the feature level, and
+//! whether the tree has rules.
 
-use std::sync::atomic::{AtomicI64, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use ogv_core::api::News;
@@ -12,6 +13,7 @@ pub(crate) struct Heard {
     /// The cluster's clock less the client's own, in milliseconds.
     offset: AtomicI64,
     level: AtomicU32,
+    has_rules: AtomicBool,
 }
 
 impl Heard {
@@ -19,6 +21,9 @@ impl Heard {
     pub(crate) fn note(&self, news: News, own: u64, took: Duration) {
         if news.level > self.level() {
             self.level.fetch_max(news.level, Relaxed);
+        }
+        if news.has_rules && !self.has_rules() {
+            self.has_rules.store(true, Relaxed);
         }
         // The node read its clock at some time during the call. The offset moves only as far as that demands.
         let least = (news.clock as i64).saturating_sub(own as i64);
@@ -32,6 +37,10 @@ impl Heard {
 
     pub(crate) fn correct(&self, own: u64) -> u64 {
         own.saturating_add_signed(self.offset.load(Relaxed))
+    }
+
+    pub(crate) fn has_rules(&self) -> bool {
+        self.has_rules.load(Relaxed)
     }
 
     pub(crate) fn level(&self) -> u32 {

@@ -154,6 +154,11 @@ impl View {
         self.timeline.at(token)
     }
 
+    /// See [`News::has_rules`](ogv_core::api::News::has_rules).
+    pub fn has_rules(&self) -> bool {
+        self.namespace.paths.has_rules()
+    }
+
     pub fn catalog(&self) -> RwLockReadGuard<'_, Catalog> {
         self.catalog.read()
     }

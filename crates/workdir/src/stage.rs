@@ -22,6 +22,7 @@ use crate::upload::is_large;
 use crate::{SyncTo, WorkingCopy, overlap, tree};
 
 const CLASH: &str = "your changes clash with newer ones; `ogv sync --merge` merges them here, and a land records the conflict";
+const GENERATED: &str = "it is a generated file, and there is a newer one; `ogv sync --merge` takes that, and you then generate it again";
 const EQUAL: &str = "a change of yours equals a newer one; `ogv sync --merge` counts the two as one, and a land records the conflict";
 const GONE_THERE: &str = "you changed it, and it is gone from the tree; land it to record the conflict";
 pub const GONE_HERE: &str =
@@ -301,12 +302,17 @@ impl WorkingCopy {
         };
         let olds = Vec::from_iter(files.iter().filter_map(|each| each.candidate.here.clone().map(was)));
         let bases = self.bases(client, &Vec::from_iter(&olds)).await?;
+        let rules = match client.filter(|_| !olds.is_empty()) {
+            Some(client) => client.rules().await?,
+            None => Default::default(),
+        };
         files.into_par_iter().zip(&olds).zip(bases).try_for_each(|((each, was), base)| {
             let small = self.tree.look(&was.place)?.is_some_and(|local| !is_large(local.stamp.size));
             let ours = if small { self.tree.read(&was.place)? } else { None };
             match (base, ours, &each.content) {
                 (Content::Text(base), Some(ours), Content::Text(theirs)) => {
-                    each.merge(Versions { base, ours: ours.into(), theirs: theirs.clone() }, to)
+                    let is_generated = each.candidate.entry.iter().any(|it| rules.is_generated(&it.path));
+                    each.merge(Versions { base, ours: ours.into(), theirs: theirs.clone() }, is_generated, to)
                 }
                 _ => each.overcome(None, &to.merging),
             }
@@ -353,12 +359,21 @@ fn source(was: &Tracked, ours: &Old, theirs: &Tracked) -> Option<Source> {
 }
 
 impl Judged {
-    fn merge(&mut self, mut versions: Versions, to: &SyncTo) {
+    fn merge(&mut self, mut versions: Versions, is_generated: bool, to: &SyncTo) {
         if let Some(kept) = &self.candidate.decided {
             versions = overlap::with_kept_lines(versions, kept);
         }
         self.candidate.stuck.iter().for_each(|stuck| stuck.amend(&mut versions));
         let Versions { base, ours, theirs } = &versions;
+        if is_generated && base != ours && base != theirs && ours != theirs {
+            self.overcome(None, &to.merging);
+            match &to.merging {
+                Merging::Never => self.verdict = Verdict::Leave(GENERATED.into()),
+                Merging::Tool(_) => self.candidate.clash = Some(versions),
+                _ => {}
+            }
+            return;
+        }
         let merged = merge(base, ours, theirs, Grain::Apart)
             .filter(|merged| !outlives_a_removal(base, ours, theirs, merged));
         if to.cut.is_some() && overlap::absorbs_ours(&versions, merged.as_deref()) {

@@ -120,7 +120,10 @@ fn the_author_of_a_rule_that_has_no_effect_is_told() {
         let rules = "\u{feff}# Lists\rlog=all\r\n*.toml=words\n";
         let landed = world.land('A', [create(".ogvrules", rules)]).await;
         let left = Vec::from_iter(landed.left.iter().map(|it| (it.line, &*it.reason)));
-        assert_eq!(left, [(Some(2), "line 3 is saved, but is no rule: it is not of the form GLOB=all")]);
+        assert_eq!(
+            left,
+            [(Some(2), "line 3 is saved, but is no rule: it is not of the form GLOB=all or GLOB=whole")]
+        );
         assert!(world.by('B').rules().await.unwrap().keeps_all(&"log".into()));
     })
 }

@@ -86,7 +86,12 @@ pub struct News {
     pub is_overloaded: bool,
     /// How many in a hundred of its clients should ask another node, as far as that one's pressure is lower.
     pub pressure: u8,
+    /// Some file has had one of the [`RULE_PATHS`]. Until then, no edit need wait for a read of those.
+    pub has_rules: bool,
 }
+
+/// The files that say which others are not merged by lines: Git's, and then ogv's own. Only clients read them.
+pub const RULE_PATHS: [&str; 2] = [".gitattributes", ".ogvrules"];
 
 /// How a request came to a node, which decides whether it is taken now. It changes no answer.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

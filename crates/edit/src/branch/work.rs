@@ -272,7 +272,7 @@ impl FileDraft {
     }
 
     /// All its hunks in order, by the numbers of their lines, unless the view lacks one's gaps or neighbours.
-    fn replacements(&self, view: &FileView) -> Option<Vec<Replacement>> {
+    pub(crate) fn replacements(&self, view: &FileView) -> Option<Vec<Replacement>> {
         let (read, mut all) = (window(view), Vec::new());
         for edit in self.edits.iter().filter(|edit| !edit.hunks().is_empty()) {
             let mut first = 0;

@@ -20,7 +20,7 @@ pub(crate) struct FileDraft {
     /// Of the operations that the edits name.
     pub receipts: BTreeMap<OpId, Receipt>,
     /// The first and last of each run of gaps that the edits spend.
-    spent: BTreeMap<u32, u32>,
+    pub spent: BTreeMap<u32, u32>,
     settled: BTreeSet<(EditId, TrackKind)>,
     /// The lines that its decisions have put in the file.
     pub placed: FxHashSet<LineId>,

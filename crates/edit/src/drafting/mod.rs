@@ -19,3 +19,4 @@ pub(crate) mod seal;
 pub(crate) mod sparse;
 pub(crate) mod split;
 pub(crate) mod surroundings;
+pub(crate) mod whole;

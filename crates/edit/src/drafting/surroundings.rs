@@ -19,6 +19,8 @@ pub(crate) struct Surroundings {
     pub is_between_lines: bool,
     /// To add them, its last hunk gives the file's last line a newline.
     pub ends_last_line: bool,
+    /// The edit replaces all the lines.
+    pub is_whole: bool,
     /// The file was text, and the edit makes it binary or a blob.
     pub ends_text: bool,
     /// How its lines end, or else the new ones, if it is text.
@@ -57,6 +59,7 @@ impl Surroundings {
                 && pieces().all(is_text),
             is_between_lines: replacements.iter().any(|it| 0 < it.at.start && it.at.end < view.total_lines),
             ends_last_line: replacements.last().is_some_and(ends_last_line),
+            is_whole,
             ends_text: was_text
                 && is_whole
                 && !pieces().all(|it| is_text(it) || matches!(it, Piece::Copy(_))),

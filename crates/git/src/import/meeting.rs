@@ -78,7 +78,7 @@ impl Importer<'_> {
         }
         let file = self.stretch.files.get_mut(&id).expect("it was touched");
         file.is_diverged |= repeats;
-        if !file.is_diverged {
+        if !file.is_diverged || self.rules.is_generated(&after.entry.path) {
             return Ok(None);
         }
         let joined = texts.clashes().then(|| texts.with_both()).flatten();

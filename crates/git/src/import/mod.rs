@@ -11,6 +11,7 @@ mod combine;
 mod exact;
 mod exported;
 mod files;
+mod generated;
 mod identify;
 mod importer;
 mod lines;
@@ -158,6 +159,9 @@ async fn import_commits(
     let mut report = importer.finish().await?;
     if !tags.is_empty() {
         tags::make(client, git, tags, &mut report).await?;
+    }
+    if !steps.is_empty() {
+        generated::bring_rules(client).await?;
     }
     Ok(Imported { token: client.token(), ..report })
 }

@@ -205,6 +205,7 @@ impl Service {
             layout_version: self.peers.topology().layout().version,
             is_overloaded: self.scheduler.is_overloaded(),
             pressure: self.scheduler.pressure(),
+            has_rules: self.views.newest().is_some_and(|live| live.view.has_rules()),
         }
     }
 

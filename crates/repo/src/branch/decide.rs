@@ -75,8 +75,12 @@ impl Client {
         if seen.sight < Sight::File {
             contest.refuse_stale_merge(&choice)?;
         }
+        let own = kept.and_then(|kept| text_made_by(&contest, kept));
         let keeping = match kept {
             None => None,
+            Some(_) if own.is_some() && self.rules().await?.is_generated(&contest.path()) => {
+                own.map(OnClash::Given)
+            }
             Some(_) if self.rules().await?.keeps_all(&contest.path()) => Some(OnClash::OursNarrowly),
             Some(kept) => {
                 Box::pin(contest.around_rival(kept)).await?.map(|it| OnClash::OursAgainst(it.into()))
@@ -266,6 +270,15 @@ fn left_out(contest: &Contest, stuck: &[Stuck], draft: &Draft) -> Vec<Loss> {
     let loss =
         |(edit, lines)| Some(Loss { path: contest.path(), source: contest.at.edit(edit)?.source(), lines });
     counts.into_iter().filter_map(loss).collect()
+}
+
+/// The whole text as a stuck edit leaves it, if that changes lines.
+fn text_made_by(contest: &Contest, edit: EditId) -> Option<bytes::Bytes> {
+    let sides = contest.stuck.iter().chain(&contest.beneath).find(|it| it.last() == edit)?.sides.as_ref()?;
+    let (base, ours) = (sides.base.as_ref()?, sides.ours.as_ref()?);
+    let changes_lines =
+        ours.entry.is_some() && ours.lines.blob.is_none() && ours.lines.text != base.lines.text;
+    changes_lines.then(|| ours.lines.text.clone())
 }
 
 async fn decide_stuck(

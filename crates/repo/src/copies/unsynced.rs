@@ -128,7 +128,11 @@ impl Client {
             (Target::File(own.file), Wanted { conflicts: WantedConflicts::Outline, fates, lines: None })
         }));
         let (exact, owns) = (self.at(current.clone()), Vec::from_iter(owns));
-        let (lineages, nows) = futures::try_join!(self.lineages(&owns), exact.read_all(reads))?;
+        let rules = async {
+            let edits = changes.iter().any(|it| it.was.is_some() && it.content.is_some());
+            if edits { self.know_rules_for_edits().await } else { Ok(()) }
+        };
+        let (lineages, nows, ()) = futures::try_join!(self.lineages(&owns), exact.read_all(reads), rules)?;
         let is_contested = nows.iter().any(|now| !now.conflicts.is_empty());
         let rules = if is_contested { self.rules().await? } else { Arc::default() };
         let (mut lineages, mut nows) = (lineages.into_iter(), nows.into_iter());
@@ -147,7 +151,7 @@ impl Client {
                         &rules,
                     )?;
                     land.on_held_change.extend(existing.is_on_held_change.then_some(own.trail.file));
-                    change.apply(existing, &mut draft)?
+                    change.apply(existing, &mut draft, self)?
                 }
             };
             land.add(draft, Level::SUPPORTED).map(|is_in| Footing { is_left_out: !is_in, ..footing })
@@ -468,6 +472,7 @@ impl Local<'_> {
         mut self,
         Existing { lineage, mut now, mut footing, is_on_held_change }: Existing,
         draft: &mut Draft,
+        client: &Client,
     ) -> Result<Footing> {
         if is_on_held_change {
             return Ok(footing);
@@ -491,6 +496,7 @@ impl Local<'_> {
             (Some(Content::Blob(blob)), _) => draft.write_blob(&view, blob)?,
             (None, _) => {}
         }
+        client.spend_if_generated(draft, &view)?;
         match entry {
             Some(entry) => draft.restore(&view, entry)?,
             None => draft.delete(&view)?,

@@ -120,6 +120,7 @@ impl Client {
 
     /// Gives a draft what a decision must know besides the files.
     async fn inform(&self, draft: &mut Draft, reading: &Reading, decision: &Decision) -> Result<()> {
+        self.refuse_keeping_under_later_work(&reading.case(), decision).await?;
         let known = self.draft_for(reading.case().files().map(|(view, _)| view)).await?;
         draft.findings.keys.extend(&known.findings.keys);
         let undos = self.lost_undos(reading, decision).await?;

@@ -174,6 +174,11 @@ impl Client {
 
     async fn resolve_file(&self, file: FileId, means: &[Means]) -> Result<Option<Landed>> {
         let view = self.read_contested(file, means.iter().any(|it| matches!(it, Means::Tool(_)))).await?;
+        self.know_rules_for_edits().await?;
+        // A tool may generate it again, and a change that two have made is kept as it is.
+        let blends = |means: &&Means| matches!(means, Means::Routine(Routine::All | Routine::Merge(_)));
+        let means = means.iter().filter(|it| !blends(it) || !self.is_generated(&view.last_entry.path));
+        let means = Vec::from_iter(means);
         let mut draft = self.draft_for([&view]).await?;
         draft.findings.undos =
             self.undos_among(BTreeSet::from_iter(ogv_edit::may_be_lost_undos(&view))).await?;
@@ -183,7 +188,9 @@ impl Client {
         let spared = self.entries_of_held_changes(&view).await?;
         // One that cannot be merged stays open, and one that touches another's lines waits a round.
         let mut tasks = Vec::new();
-        means.iter().for_each(|means| tasks.extend(view.conflicts.iter().map(|conflict| (means, conflict))));
+        means
+            .into_iter()
+            .for_each(|means| tasks.extend(view.conflicts.iter().map(|conflict| (means, conflict))));
         for (means, conflict) in tasks {
             match means {
                 Means::Routine(routine) => _ = draft.resolve_sparing(&view, conflict, *routine, &spared),

@@ -112,8 +112,10 @@ impl Client {
         let views = files.iter().filter(|it| self.branch_name().is_some() || plan.draft.only_inserts(*it.0));
         plan.views.extend(views.map(|(file, (view, _))| (*file, view.clone())));
         plan.draft.pass(&passed);
+        self.know_rules(&plan).await?;
+        files.values().try_for_each(|(view, _)| self.spend_if_generated(&mut plan.draft, view))?;
         if !gives_paths {
-            return self.know_rules(&plan).await.map(|()| plan);
+            return Ok(plan);
         }
         Box::pin(self.leave_notes(&mut plan.draft, moves)).await?;
         let staying = files
@@ -134,7 +136,6 @@ impl Client {
             }
             fail!(Invalid, "the file {path:?} exists"; "read it to change it, or choose another path");
         }
-        self.know_rules(&plan).await?;
         Ok(plan)
     }
 }

@@ -32,6 +32,7 @@ impl Client {
             return Ok((self.unsaved(changed).await?, Some(plan)));
         }
         self.know_rules(&plan).await?;
+        self.spend_other_generated(&mut plan).await?;
         self.enter_lists(&mut plan)?;
         let mut files = self.check(&plan.draft).await?;
         let stale = Vec::from_iter(files.iter().filter(|file| file.is_held()).map(|file| file.view.file));
@@ -138,6 +139,12 @@ impl Client {
         }
         let Some(remake) = &plan.remake else { return Ok(false) };
         let Some(mut wishes) = remake(now.clone()).await? else { return Ok(false) };
+        // A part that is made again would stand among the lines of another's version.
+        let is_part =
+            |wish: &Wish| matches!(wish, Wish::Replace { .. } | Wish::Rename { .. } | Wish::Splice(..));
+        if self.is_generated(&now.last_entry.path) && wishes.iter().any(is_part) {
+            return Ok(false);
+        }
         // All that the plan did to the file is replaced, so its new name must be said again.
         let rename = plan.draft.edits().find_map(|edit| match edit {
             Edit::Name { file, change, .. } if FileId(*file) == now.file => change.as_ref(),
@@ -160,6 +167,7 @@ impl Client {
             }
         }
         apply_wishes(again, &now, &wishes, self.own_key())?;
+        self.spend_if_generated(again, &now)?;
         again.pass_like(plan.draft.edits().filter(|edit| edit.file(EditId::default()) == now.file));
         Ok(true)
     }

@@ -84,6 +84,7 @@ impl Client {
         }
         loop {
             self.know_rules(&plan).await?;
+            self.spend_other_generated(&mut plan).await?;
             self.enter_lists(&mut plan)?;
             self.place_entries(&mut plan).await?;
             let ((if_stale, is_kept), grant) =

@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ogv_core::api::Target;
+use bytes::Bytes;
+use ogv_core::api::{RULE_PATHS, Target};
 use ogv_core::{Code, EditId, Error, FileId, RepoPath, Result, Wanted};
 use tokio::time::Instant;
 
-use crate::rules::{RULES_BYTES, RULES_PATH, Rules};
+use crate::rules::{RULES_BYTES, Rules};
 use crate::{Landed, Left, Plan, Snapshot};
 
 /// How long a client goes by the rules that it has read, unless an insertion turns out to be stale.
@@ -18,7 +19,7 @@ const FRESH: Duration = Duration::from_secs(2);
 
 impl Plan {
     /// An undo or a bot puts lines back where they were, and has to hear if that has changed.
-    fn follows_rules(&self) -> bool {
+    pub(super) fn follows_rules(&self) -> bool {
         self.intent == crate::landing::plan::Intent::Change
     }
 }
@@ -49,12 +50,25 @@ impl Snapshot {
         self.know_rules_within(plan, FRESH).await
     }
 
-    /// If the rules are out of reach, it goes by those that it read last. At worst an insertion then contends as in
-    /// any other file.
+    /// Only an insertion is worth fresh ones. Any other edit of lines goes by those of the last minute.
     async fn know_rules_within(&self, plan: &Plan, age: Duration) -> Result<()> {
+        match plan.follows_rules() {
+            true if plan.draft.depends_on_rules() => self.try_rules_within(age).await,
+            true if plan.draft.partly_rewritten().next().is_some() => self.know_rules_for_edits().await,
+            _ => Ok(()),
+        }
+    }
+
+    /// For a caller that is about to change the lines of files. Every answer says whether there are rules to read.
+    pub(crate) async fn know_rules_for_edits(&self) -> Result<()> {
+        if self.calls.has_rules() { self.try_rules_within(KNOWN).await } else { Ok(()) }
+    }
+
+    /// If the rules are out of reach, it goes by those that it read last. At worst an edit then lands as in any other file.
+    async fn try_rules_within(&self, age: Duration) -> Result<()> {
         let failed_at = &self.known.rules.failed_at;
         let has_just_failed = failed_at.lock().is_some_and(|it| it.elapsed() < FRESH);
-        if plan.follows_rules() && plan.draft.depends_on_rules() && !has_just_failed {
+        if !has_just_failed && self.known.rules.within(age).is_none() {
             match Box::pin(self.rules_within(age)).await {
                 Err(error) if error.retryable() => *failed_at.lock() = Some(Instant::now()),
                 read => _ = read?,
@@ -65,7 +79,7 @@ impl Snapshot {
 
     /// Makes entries of a plan's insertions in lists, by the rules that this session read last.
     pub(crate) fn enter_lists(&self, plan: &mut Plan) -> Result<()> {
-        let rules = self.known.rules.within(Duration::MAX).filter(|_| plan.follows_rules());
+        let rules = self.known.rules.last().filter(|_| plan.follows_rules());
         rules.map_or(Ok(()), |rules| plan.draft.enter_lists(|path| rules.keeps_all(path)))
     }
 
@@ -100,24 +114,26 @@ impl Snapshot {
     #[ogv_core::boxed]
     pub async fn read_rules(&self) -> Result<(Rules, Vec<Left>)> {
         let start = Wanted { lines: Some(0..RULES_BYTES as u32 + 1), ..Wanted::default() };
-        match self.read(Target::Path(RULES_PATH.into()), start).await {
-            Ok(view) => Ok(Rules::parse(&view.lines.text)),
-            Err(Error { code: Code::NotFound | Code::Invalid | Code::TooLarge, .. }) => {
-                Ok(Default::default())
-            }
+        let reads = RULE_PATHS.map(|path| (Target::Path(path.into()), start.clone()));
+        let text = |read: Result<ogv_core::FileView>| match read {
+            Ok(view) => Ok(view.lines.text),
+            Err(Error { code: Code::NotFound | Code::Invalid | Code::TooLarge, .. }) => Ok(Bytes::new()),
             Err(error) => Err(error),
-        }
+        };
+        let texts = self.read_each(reads.into()).await?.into_iter().map(text).collect::<Result<Vec<_>>>()?;
+        Ok(Rules::of(&texts[0], &texts[1]))
     }
 
     /// Tells whoever has changed the rules of each line that has no effect. Nobody else would notice.
     pub(crate) async fn check_rules(&self, landed: &mut Landed) {
-        let is_rules = |path: &RepoPath| path.as_bytes() == RULES_PATH.as_bytes();
+        let is_rules = |path: &RepoPath| RULE_PATHS.map(str::as_bytes).contains(&path.as_bytes());
         if landed.files.iter().any(|file| is_rules(&file.path) && !file.is_held())
             && let Ok((rules, faults)) = Box::pin(self.read_rules()).await
         {
             self.known.rules.set(rules);
             landed.left.extend(faults);
         }
+        self.tell_of_generated(landed);
     }
 }
 

@@ -4,6 +4,7 @@ pub(crate) mod attempt;
 pub(crate) mod change;
 pub(crate) mod check;
 pub(crate) mod forbidden;
+pub(crate) mod generated;
 pub(crate) mod imported;
 pub(crate) mod land;
 pub(crate) mod landed;

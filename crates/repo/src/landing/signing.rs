@@ -22,6 +22,7 @@ impl Client {
             None => Box::pin(self.keep_paths(&mut plan.draft)).await?,
         }
         self.know_fresh_rules(&plan).await?;
+        self.spend_other_generated(&mut plan).await?;
         self.sign(plan, message)
     }
 }

@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
+use ogv_core::api::RULE_PATHS;
 use ogv_core::{RepoPath, Result};
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
@@ -28,6 +29,7 @@ pub type Claimants = SmallVec<[Claimant; 2]>;
 pub struct Paths {
     rows: Rows,
     serials: AtomicU32,
+    has_rules: AtomicBool,
     /// Some of the directories that have a row.
     directories: Cache<RepoPath, ()>,
     sole: SoleClaimants,
@@ -79,7 +81,11 @@ impl Paths {
             let (path, ix) = path_and_file(key);
             notes.push((ix, RepoPath::new(path)));
         })?;
-        let paths = Paths { rows, serials: serials.into(), directories, sole, clashes, sites };
+        let (serials, has_rules) = (serials.into(), false.into());
+        let paths = Paths { rows, serials, has_rules, directories, sole, clashes, sites };
+        for path in RULE_PATHS {
+            paths.has_rules.fetch_or(paths.is_claimed(&path.into())?, Relaxed);
+        }
         notes.iter().try_for_each(|(ix, path)| paths.add_site(*ix, path))?;
         paths.sites.write().stir(&Vec::from_iter(notes.iter().map(|(ix, _)| *ix)), tick);
         Ok(paths)
@@ -104,6 +110,11 @@ impl Paths {
         Ok(())
     }
 
+    /// Whether one of the [`RULE_PATHS`] has ever been claimed.
+    pub fn has_rules(&self) -> bool {
+        self.has_rules.load(Relaxed)
+    }
+
     pub fn serials(&self) -> u32 {
         self.serials.load(Relaxed)
     }
@@ -111,6 +122,9 @@ impl Paths {
     /// Notes that a file may come to have `path`, which changes no answer, and gives the serial number of that.
     /// One call at a time.
     pub fn claim(&self, ix: FileIx, path: &RepoPath) -> Result<u32> {
+        if RULE_PATHS.iter().any(|it| it.as_bytes() == path.as_bytes()) {
+            self.has_rules.store(true, Relaxed);
+        }
         let is_taken = self.is_claimed(path)?;
         if is_taken && let Some(serial) = self.serial(path, ix)? {
             return Ok(serial);

@@ -76,6 +76,8 @@ impl Landings {
         }
         self.lateness = 0.0;
         if count < FEWEST_LANDINGS {
+            self.excess = 0.0;
+            self.excuse(false, span);
             return 0.0;
         }
         // Under a window no landing is quick, and the measure must not creep.
@@ -110,6 +112,7 @@ impl Landings {
         self.in_vain = if is_in_vain { self.in_vain + span } else { self.in_vain.saturating_sub(span) };
         let needed = EXCUSE * self.excess;
         if self.in_vain >= IN_VAIN {
+            tracing::info!(seconds = self.excess, "landings are late, and fewer calls do not mend that");
             (self.granted, self.in_vain) = (needed, Duration::ZERO);
         }
         let faded = self.excused * (-span.div_duration_f64(EXCUSE_KEPT)).exp();
@@ -179,6 +182,14 @@ mod tests {
             scene.after(20, 100, 70, false);
             assert!(scene.after(1, 200, 150, false) > 1.0);
         }
+    }
+
+    #[test]
+    fn an_excuse_does_not_outlast_an_idle_time() {
+        let mut scene = Scene::calm();
+        assert!(scene.after(3, 20, 500, true) < 1.0);
+        scene.after(8, 0, 0, false);
+        assert!(scene.after(1, 200, 150, false) > 1.0);
     }
 
     #[test]

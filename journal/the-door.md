@@ -45,7 +45,7 @@ Six cores of a busy machine, `peak`, one run each, with a capacity taken as 2,40
 Another sponsor's p99 went from 230 ms to 264 beside `peak`, and from 226 to 332 beside `fleet`, with the first version. 0.5.0 also passed that scene on six cores, as the capacity leaves it room.
 So a further scene, `line`, offers three times the capacity.
 
-## Slow disks and long jobs
+## Slow disks, slow nodes and long jobs
 
 These are from a very busy machine, in the `quick` profile, with two builds side by side on three cores each.
 
@@ -53,6 +53,10 @@ These are from a very busy machine, in the `quick` profile, with two builds side
 The node did take the slow landings as its new measure, but only below 40% of its best rate. And the measure was the least of many uneven means, so the next landings were late again.
 Now lateness is excused, twice over, once it has lasted 0.8 s with about as many landings done and in hand as before the window. All of the 400 then landed, and the backlog was gone 8 s after the fault.
 A low rate alone would not do, since a collapse has one too. The price is that a true overload which begins near the capacity may be allowed a longer queue. That was not measured on 32 cores.
+
+**Two slow nodes kept each other's clients.** A node asked one node of each other region, and shed nobody if half of those were overloaded. [Separate machines](short-run-of-0.6.md) showed it first.
+Now it asks up to eight, and three in four must have a line of 300 ms, or of a quarter of its own. And it takes 90 ms of lateness to begin a window, as nodes that kept up were often 40 to 80 ms late there.
+Of six nodes at 600 a second, two were stopped for 85 and 92% of the time. Before, about 280 landed, and the p99 rose to 20 s. With these changes and the excuse all landed, with a p99 of 1.5 to 3.4 s. They were not measured apart.
 
 **A job paid for the line at every step,** and its 16 calls under way took a turn each. Behind a line of 3 to 6 s, `sync` failed after 30 s, and neither it nor `clone` had ended after 47 s in another run.
 Now those calls get in on one turn, and later steps go on for as long as the first waited. `sync` took 9 s and `clone` 14. To let all reads at one cut pass would let agents that search a pinned tree shut out edits.

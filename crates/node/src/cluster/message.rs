@@ -105,7 +105,8 @@ pub enum PeerCall {
     Refusing(Vec<OpId>),
     /// What the seats of its region know to be saved, once its store has this pack.
     Glance(Position),
-    IsOverloaded,
+    /// How long new work waits at the node, if it is overloaded.
+    AdmissionDelay,
 }
 
 impl PeerCall {

@@ -20,7 +20,7 @@ const TWINS: usize = 2;
 pub type Route = Arc<[NodeId]>;
 
 pub struct Topology {
-    me: NodeId,
+    pub me: NodeId,
     pub signed: Arc<SignedLayout>,
     /// The layout's, which every call is checked against.
     pub rescuer: Option<ogv_core::PublicKey>,

@@ -90,7 +90,9 @@ impl Service {
             PeerCall::Ask(token, ask) => Box::pin(self.query.answer_peer(token, ask)).await,
             PeerCall::Serves(shards) => reply(self.views.covering(shards).map(drop)),
             PeerCall::Audited { shards, fault } => reply(self.auditor.audited(shards, fault)),
-            PeerCall::IsOverloaded => reply(Ok(self.scheduler.is_overloaded())),
+            PeerCall::AdmissionDelay => {
+                reply(Ok(self.scheduler.is_overloaded().then(|| self.scheduler.delay())))
+            }
             PeerCall::Status => reply(Ok(self.status.own())),
             PeerCall::Motion(motion) => reply(self.agreement.vote(motion).await),
             PeerCall::Load(version) => reply(Ok(self.balancer.load(version))),

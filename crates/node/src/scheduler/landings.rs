@@ -96,7 +96,8 @@ impl Landings {
         let allowed = allowed * (self.best / self.rate).min(MOST_SLOWED);
         let is_throttling = has_window && self.excess > allowed + self.excused;
         self.excuse(is_throttling && self.has_shed_all(quickest + self.detour.as_secs_f64()), span);
-        self.lateness = excess / (allowed + self.excused);
+        self.lateness =
+            excess / (self.excused + if has_window { allowed } else { allowed.max(ONSET_LATENESS) });
         self.lateness
     }
 
@@ -160,6 +161,13 @@ mod tests {
     }
 
     #[test]
+    fn a_window_aims_at_less_lateness_than_it_takes_to_begin_one() {
+        assert!(
+            Scene::calm().after(1, 200, 140, false) < 1.0 && Scene::calm().after(1, 200, 140, true) > 1.0
+        );
+    }
+
+    #[test]
     fn a_longer_way_to_another_region_is_no_queue() {
         let mut scene = Scene::calm();
         scene.0.detour = Duration::from_millis(140);
@@ -180,7 +188,7 @@ mod tests {
                 assert!(scene.after(1, 100, ms, false) < 1.0);
             }
             scene.after(20, 100, 70, false);
-            assert!(scene.after(1, 200, 150, false) > 1.0);
+            assert!(scene.after(1, 200, 180, false) > 1.0);
         }
     }
 
@@ -189,7 +197,7 @@ mod tests {
         let mut scene = Scene::calm();
         assert!(scene.after(3, 20, 500, true) < 1.0);
         scene.after(8, 0, 0, false);
-        assert!(scene.after(1, 200, 150, false) > 1.0);
+        assert!(scene.after(1, 200, 180, false) > 1.0);
     }
 
     #[test]

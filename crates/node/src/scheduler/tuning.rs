@@ -53,6 +53,8 @@ pub const BUSY_CORES: RangeInclusive<f64> = 0.45..=0.75;
 pub const MOST_SLOWED: f64 = 1.4;
 /// Its rate is averaged over about this many seconds.
 pub const LANDINGS_SMOOTHING: f64 = 0.5;
+/// It takes at least so many to begin a window. A node that keeps up on busy cores is often later than a window's aim.
+pub const ONSET_LATENESS: f64 = 0.09;
 /// They may always be late by this share of the quickest's time, as slow ones vary more.
 pub const SPREAD: f64 = 1.0 / 3.0;
 /// The window cannot mend landings that have mostly been too late for this long, although their rate and their number in

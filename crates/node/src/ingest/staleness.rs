@@ -102,19 +102,20 @@ impl Checker {
         }
     }
 
-    /// What [`Checker::check`] would find of one new operation, if this view shows that at once. It `needs` some packs.
+    /// What [`Checker::check`] would find of one new operation, if this view shows that at once. The packs that it `needs`
+    /// must be in `cut`, which the view had reached when the operation was held against the rules.
     pub fn check_at_once(
         &self,
         live: &LiveView,
         signed: &Signed,
         terms: (IfStale, bool),
-        needs: [&Cut; 2],
+        (cut, needs): (&Cut, [&Cut; 2]),
     ) -> Result<Option<Finding>> {
         let questions = self.questions(live, terms, false);
         if !questions.has_any(signed) {
             return Ok(Some(Finding::Current));
         }
-        let (Some(news), cut) = (self.feeds.news_at_hand(Instant::now()), live.view.cut()) else {
+        let Some(news) = self.feeds.news_at_hand(Instant::now()) else {
             return Ok(None);
         };
         let is_free = questions.acts_on(signed)

@@ -24,10 +24,12 @@ impl Admission {
 
     async fn enter_lone(&self, batch: &Batch<'_>, only: &Arc<Signed>) -> Result<Saved> {
         let mut candidate = self.examine(batch, &batch.decoded[0], &batch.saving.ops[0].receipts).await?;
+        // Taken before the rules are read, so those have all that is in it.
+        let cut = batch.live.view.cut();
         if candidate.parents.missing.is_empty() && self.to_look_into(batch, only).is_none() {
             let needs = [&batch.token.packs, &candidate.parents.needs];
             let terms = (batch.if_stale, batch.is_checked);
-            candidate.finding = self.checker.check_at_once(batch.live, only, terms, needs)?;
+            candidate.finding = self.checker.check_at_once(batch.live, only, terms, (&cut, needs))?;
         }
         if candidate.finding.is_none() {
             let mut candidates = [Ok(candidate)];

@@ -4,6 +4,7 @@ mod claims;
 mod cluster;
 mod gate;
 mod lists;
+mod mixed;
 mod protection;
 mod rights;
 mod stale;

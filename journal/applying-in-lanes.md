@@ -44,7 +44,12 @@ Cutting needed no change. Above 128 KiB each stream is cut on a thread of its ow
 
 ## Images by number
 
-Slots replace a hashed cache, so they need their own eviction. A file is passed over once for each use, up to three, and a new one has none. Files that are read once therefore leave first, as they did. No measured run filled the cache.
+Slots replace a hashed cache, so they need their own eviction. A file is passed over once for each use, up to three, and a new one has none. Files that are read once therefore leave first, as they did. With a cache of 8 MiB and 8,000 files, side by side, a node reduced 194,000 patches with slots and 213,000 before, in the same processor time.
+
+## What kept pieces cost
+
+A small file's pieces take many times its bytes once they are decoded, and the cache of parcels does not count them. While 250,000 files of one line were imported, the two nodes that only followed peaked at 481 and 512 MiB, against 377 and 394 before.
+Now the content of a new or staged file is not kept decoded, as nothing reduces it soon, and pieces that no view has taken within a second are freed. In one pair of runs, where that wait was still 0.1 s, the peaks fell from 540 and 492 MiB to 483 and 440.
 
 ## Weighed, and left
 

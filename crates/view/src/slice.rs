@@ -202,12 +202,15 @@ impl ClaimOutline {
 impl TrackPatch {
     fn new(file: FileId, track: TrackKind, place: u32, is_staged: bool, patch: Patch) -> Self {
         let claimed = patch.edits_on_tracks().filter(|(on, _)| *on == track && patch.is_claimed());
+        let is_plain_create = crate::chain::plain_create(&patch).is_some();
+        // Such content is logged, and not looked at until somebody reads it.
+        let is_shelved = track == TrackKind::Content && (is_staged || is_plain_create);
         Self {
             file,
             track,
             place,
             is_staged,
-            is_plain_create: crate::chain::plain_create(&patch).is_some(),
+            is_plain_create,
             claimed: claimed.map(|(_, edit)| edit.index).collect(),
             ousts: false,
             credited: patch
@@ -216,7 +219,7 @@ impl TrackPatch {
                 .flat_map(|(_, edit)| &edit.terms().credits)
                 .map(|it| it.source().author)
                 .collect(),
-            patch: Incoming::of(patch),
+            patch: if is_shelved { Incoming::of(patch).only_encoded() } else { Incoming::of(patch) },
             ix: None,
         }
     }

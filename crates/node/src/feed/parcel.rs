@@ -1,6 +1,7 @@
 //! A pack on its way to views. Its holder decodes it once, and whoever passes it on only leaves bytes out. The holder's
 //! own view takes its pieces as they were cut.
 
+use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -8,7 +9,9 @@ use ogv_core::{Cut, Pack, Position, Result, Shard, ShardSet, Signed, codec};
 use ogv_view::{Piece, Slice};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
+use crate::feed::tuning::OFFERED;
 use crate::feed::{bytes_of, places};
 
 /// An operation's pieces seldom take more than this beyond its own bytes.
@@ -19,8 +22,28 @@ const ROOM_PER_OPERATION: usize = 256;
 pub struct Parcel {
     pub position: Position,
     entries: Entries,
-    /// For the first view of just these shards that asks.
-    ready: Option<Arc<(ShardSet, Mutex<Option<Slice>>)>>,
+    ready: Option<Ready>,
+}
+
+/// For the first view of just these shards that asks.
+type Ready = Arc<(ShardSet, Mutex<Option<Slice>>)>;
+
+/// The slices that new parcels keep ready, oldest first. They may take many times a parcel's weight, and no cache counts
+/// them. So they do not wait long for a view that is behind or has no room.
+#[derive(Default)]
+pub struct Offers(VecDeque<(Instant, Ready)>);
+
+impl Offers {
+    pub fn add(&mut self, parcels: &[Parcel], now: Instant) {
+        self.0.extend(parcels.iter().filter_map(|it| Some((now + OFFERED, it.ready.clone()?))));
+    }
+
+    pub fn expire(&mut self, now: Instant) {
+        while let Some((_, ready)) = self.0.pop_front_if(|(end, _)| *end <= now) {
+            let untaken = ready.1.lock().take();
+            drop(untaken);
+        }
+    }
 }
 
 /// End to end. The first is the pack's time and what it rests on, and the rest are a view's pieces.
@@ -200,6 +223,20 @@ mod tests {
             ops: (0..12).map(create).collect(),
             time: Some(5),
         })
+    }
+
+    #[test]
+    fn pieces_that_no_view_has_taken_soon_are_freed_and_can_be_cut_again() {
+        let (pack, mut offers, now) = (pack(), Offers::default(), Instant::now());
+        let ops = places::decode(&pack, &[]).unwrap();
+        let news = Parcel::of_news(pack.clone(), Bytes::new(), ops, ShardSet::ALL, false);
+        offers.add(std::slice::from_ref(&news), now);
+        for (later, is_kept) in [(OFFERED / 2, true), (OFFERED, false)] {
+            offers.expire(now + later);
+            assert_eq!(news.ready.as_ref().unwrap().1.lock().is_some(), is_kept);
+        }
+        let pieces = |parcel: &Parcel| codec::encode(&parcel.slice(ShardSet::ALL).unwrap());
+        assert_eq!(pieces(&news), pieces(&Parcel::cut(&pack, ShardSet::ALL).unwrap()));
     }
 
     #[test]

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use ogv_core::{Cut, Pack, Position, Result};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::feed::machine::{Input, Stored};
 use crate::feed::message::Batch;
-use crate::feed::parcel::Parcel;
+use crate::feed::parcel::{Offers, Parcel};
 use crate::feed::tuning::{FAR_BEHIND, FETCH_BYTES, MESSAGE_BYTES, REVIEW};
 use crate::feed::{Feeds, bytes_of};
 use crate::work::sized;
@@ -26,8 +26,9 @@ impl Feeds {
     }
 
     pub(super) async fn keep_reading_store(self: Arc<Self>) {
-        let (mut passed_on, mut started) = (Cut::default(), Vec::new());
+        let (mut passed_on, mut started, mut offers) = (Cut::default(), Vec::new(), Offers::default());
         loop {
+            offers.expire(Instant::now());
             let changed = self.store.changed().notified();
             let ((frontier, groups), topology) = (self.store.news(), self.peers.topology());
             let (new, mut has_more) = (frontier.beyond(&passed_on), false);
@@ -49,6 +50,7 @@ impl Feeds {
                     batch.parcels.extend(parcels);
                     passed_on.add(reached);
                 }
+                offers.add(&batch.parcels, Instant::now());
                 has_more |= !batch.coming.is_empty();
                 started.extend((!started.contains(&group)).then_some(group));
                 self.tell(Input::Stored(Stored { group, batch, is_started, as_of, is_polled: false }));

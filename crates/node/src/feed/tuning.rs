@@ -37,6 +37,8 @@ pub const LEAF_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A pack that has been named and has not come in this time, or in twice that, is fetched.
 pub const OVERDUE: Duration = Duration::from_secs(1);
+/// How long a new pack's pieces are kept ready for this node's own view.
+pub const OFFERED: Duration = Duration::from_secs(1);
 /// After a fetch or a start has failed.
 pub const RETRY: Duration = Duration::from_millis(50);
 

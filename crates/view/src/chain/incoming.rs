@@ -51,6 +51,12 @@ impl Incoming {
         Box::new(Self { head: patch, sent, edits, compressed: None, attempted_at: None })
     }
 
+    /// The same in less memory.
+    pub fn only_encoded(mut self: Box<Self>) -> Box<Self> {
+        self.edits = None;
+        self
+    }
+
     /// The size of its edits, encoded but not compressed.
     pub fn size(&self) -> u64 {
         expanded_size(&self.sent)

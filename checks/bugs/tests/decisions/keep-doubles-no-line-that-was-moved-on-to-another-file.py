@@ -1,8 +1,6 @@
 """A moves a line within its file, and D moves it on to another file. B's stale edit beside its first place is kept.
 Wrong: both files have the line, and nothing says so. Right: one has it, or the keep is refused. CONTROL=1: D moves nothing."""
 
-# Known issue: If a rival moved a line within its file, a later change moved it on to another file, and the side that you keep has it too, both files have it, and the result does not say so. Remove one by hand. [wrong answer]
-
 from story import *
 
 A, B, C, D = start("ABCD")

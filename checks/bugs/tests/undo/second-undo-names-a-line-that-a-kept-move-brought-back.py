@@ -1,8 +1,6 @@
 """A writes a line, which is undone. B's stale move of it is held, and is kept. Then A is undone again.
 Wrong: the line stays, and the refusal does not quote it. Right: it is gone, or is quoted. CONTROL=1: the move lands before the first undo."""
 
-# Known issue: If a line is undone and a stale move of it is then kept, another undo of its writer finds nothing left, and does not say that the line is there. Remove it by hand. [wrong answer]
-
 from story import *
 
 A, B, C = start("ABC")

@@ -73,7 +73,7 @@ fn the_ended_stories_of_lists_pass() {
 }
 
 /// A kept side has a line that a rival has put in too, or its base has one from after it, and that has been moved. Or
-/// a move is redone whose new place has been changed.
+/// a move is redone whose new place has been changed, or an undo meets a move that a decision had kept.
 #[test]
 fn so_do_those_of_moved_lines() {
     replay(false, include_str!("moved-stories.jsonl"));

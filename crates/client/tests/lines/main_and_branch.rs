@@ -102,6 +102,10 @@ fn half_of_a_move_between_files_or_edits_is_refused() {
         ("0 x 1 2 3|5", &["0 1 2 3|5 x"], "0 1 2 3 x", true),
         ("0 x 1 2 3|5", &["0 1 2 3 x|5"], "0 1 2 3|5 x", true),
         ("0 1 2 3 x 4", &["0 1 2 3 4", "0 x 1 2 3 4"], "0 b 1 2 3 x 4", false),
+        ("0 1 2 3 x 4", &["D:0 1 2 3 4", "0 x 1 2 3 4"], "0 b 1 2 3 x 4", false),
+        ("0 1 2 3 x 4", &["0 x 1 2 3 x 4", "D:0 x 1 2 3 4"], "0 b 1 2 3 x 4", false),
+        ("1 2 3 4 x|5 6", &["1 x 2 3 4|5 6", "D:1 2 3 4|5 x 6"], "1 2 3 4 x b", false),
+        ("1 2 3 4 5 x|6", &["1 x 2 3 4 5|6", "D:1 2 3 x 4 5|6", "1 2 3 4 5|6 x"], "1 2 3 4 5 x b", false),
         ("0 1 2 3 x 4", &["0 x 1 2 3 x 4", "0 x 1 2 3 4"], "0 b 1 2 3 x 4", false),
         (
             "0 1 2 3 x 4 5 6",
@@ -113,6 +117,14 @@ fn half_of_a_move_between_files_or_edits_is_refused() {
         let story = Story { base, rivals, held, keeps_all };
         assert_eq!(story.ends(), [End::Refused, End::Refused], "{story:?}");
     }
+}
+
+/// The last change has spent no gap of the held edit's, so it is no contender.
+#[test]
+fn so_is_a_line_that_has_left_a_widened_side_for_another_file() {
+    let rivals = &["g x h 1|k", "D:g h 1|k x"];
+    let story = Story { base: "g h i x|k", rivals, held: "b i h x", keeps_all: false };
+    assert_eq!(story.ends(), [End::Refused, End::Decided("b i h 1|k x".into(), Words::new())]);
 }
 
 #[test]
@@ -177,9 +189,15 @@ fn random_moves_between_files_lose_no_line_and_double_none() {
         |text: &str| Vec::from_iter(text.split([' ', '|']).filter(|it| !it.is_empty()).map(str::to_owned));
     for _ in 0..cases {
         let [first, held] = ['A', 'B'].map(|who| rearranged(BASE, who, &mut random));
-        let last = if random.random() { rearranged(&first, 'D', &mut random) } else { first.clone() };
-        let second = if random.random() { format!("D:{last}") } else { last.clone() };
-        let rivals = &[&first[..], &second][..1 + usize::from(last != first)];
+        let (mut last, mut rivals) = (first.clone(), vec![first.clone()]);
+        for mark in ['D', 'E', 'F'].into_iter().take(random.random_range(0..4)) {
+            let next = rearranged(&last, mark, &mut random);
+            rivals.extend(
+                (next != last).then(|| if random.random() { format!("D:{next}") } else { next.clone() }),
+            );
+            last = next;
+        }
+        let rivals = &Vec::from_iter(rivals.iter().map(String::as_str));
         let story = Story { base: BASE, rivals, held: &held, keeps_all: random.random_ratio(1, 3) };
         if first == BASE || held == BASE {
             continue;

@@ -336,12 +336,11 @@ impl Draft {
         };
         let has_lines =
             !all.iter().flatten().any(|it| is_opaque(&it.lines) || it.last_entry.mode == Mode::Symlink);
-        let kept = |all, how: &OnClash| {
-            merged(all, how).ok_or_else(|| {
-                clash("one side moves records, and it is not clear which record an edit among them is in")
-                    .with_hint("give the merged file, or drop the edit")
-            })
+        let among_records = || {
+            clash("one side moves records, and it is not clear which record an edit among them is in")
+                .with_hint("give the merged file, or drop the edit")
         };
+        let kept = |all, how: &OnClash| merged(all, how).ok_or_else(among_records);
         let mut staying = FxHashSet::default();
         let mut in_place_of_rival = |[base, ours, theirs]: [Vec<_>; 3]| {
             let by_records = kept([base.clone(), ours.clone(), theirs.clone()], &OnClash::Ours)?;
@@ -408,7 +407,7 @@ impl Draft {
             {
                 let [base, ours, theirs] = all.map(lines);
                 if moves_records([&base, &ours, &theirs]) {
-                    return Err(clash("the two sides change the same lines"));
+                    return Err(among_records());
                 }
                 let mut merged = Duel::new(file, [&base, &ours, &theirs]).keep_all()?;
                 finish_all_but_the_last(&mut merged);

@@ -111,7 +111,13 @@ impl<'a> Step<'a> {
         !self.edit.settles.is_empty()
     }
 
-    fn old(&self) -> impl Iterator<Item = &LineId> {
+    /// The held edits of which a decision has put any line in the file.
+    pub fn placed_edits(&self) -> impl Iterator<Item = &Step<'a>> {
+        let placed = FxHashSet::from_iter(self.new_lines().filter(|_| !self.taken.is_empty()));
+        self.taken.iter().filter(move |it| it.new_lines().any(|id| placed.contains(id)))
+    }
+
+    pub fn old(&self) -> impl Iterator<Item = &LineId> {
         self.hunks.iter().flat_map(|hunk| &hunk.old)
     }
 

@@ -482,31 +482,39 @@ impl<'a, 'l, 'g> Restoring<'a, 'l, 'g> {
     fn count(&self, voids: &Voids) -> Count<'_> {
         let (Request { view, targets, .. }, mut count) = (self.request, Count::default());
         let returning = FxHashSet::from_iter(self.coming.iter().filter_map(|&at| self.ghosts[at].0.id()));
-        let is_missed = |id: &LineId, by: SourceIx| {
+        let is_taken = |id: &LineId, by: SourceIx| {
             let remover = view.source(by).edit.op;
             voids.undone_at(id.0.op).is_some()
                 && voids.undone_at(remover).is_none()
                 && !voids.is_undo(remover)
-                // A move that is known for one has been left as it is, unless the line's writer is undone too.
+        };
+        // A move that is known for one has been left as it is, unless the line's writer is undone too.
+        let is_missed = |id: &LineId, by: SourceIx| {
+            is_taken(id, by)
                 && self.ledger.moved_from.get(id).is_none_or(|it| {
-                    returning.contains(it) || self.ledger.standing.contains_key(it) || voids.undone_at(it.0.op).is_some()
+                    returning.contains(it)
+                        || self.ledger.standing.contains_key(it)
+                        || voids.undone_at(it.0.op).is_some()
                 })
         };
-        // A ghost names only its last remover, which may be the redo of one of these.
-        let taken_out = self
-            .ledger
-            .steps
-            .iter()
-            .flat_map(|step| step.hunks.iter().flat_map(|it| &it.old).map(|id| (id, step.edit.source)));
+        // A ghost names only its last remover, which may be the redo of one of these. And a held edit that a decision took
+        // may have moved a line that an undo had taken out already.
+        let steps = self.ledger.steps.iter().flat_map(|step| step.placed_edits().chain([step]));
+        let taken_out = steps.flat_map(|step| step.old().map(|id| (id, step.edit.source)));
         let taken_out = FxHashMap::from_iter(taken_out.filter(|(id, by)| is_missed(id, *by)));
         let (mut edits, mut removers) =
             (FxHashMap::<SourceIx, Vec<&[u8]>>::default(), BTreeSet::<SourceIx>::new());
         for (at, (line, gone)) in self.ghosts.iter().enumerate() {
             let Some((id, (source, number))) = line.id().zip(line.copy) else { continue };
+            let is_left =
+                !self.coming.contains(&at) && !is_missed(&id, gone.by) && !taken_out.contains_key(&id);
             let texts = match () {
-                () if self.ledger.standing.contains_key(&id) => continue,
+                () if self.ledger.standing.contains_key(&id) || is_left && !is_taken(&id, gone.by) => {
+                    continue;
+                }
                 () if self.coming.contains(&at) => &mut count.placed,
-                () if !is_missed(&id, gone.by) && !taken_out.contains_key(&id) => continue,
+                // An equal move's line may come back all the same.
+                () if is_left => &mut count.missed_before,
                 () if targets.contains(&id.0.op) => &mut count.missed,
                 () => &mut count.missed_before,
             };
@@ -514,6 +522,9 @@ impl<'a, 'l, 'g> Restoring<'a, 'l, 'g> {
                 edits.entry(source).or_insert_with(|| self.request.lines_of(source).unwrap_or_default());
             let text = lines.get(number as usize).copied();
             texts.extend(text);
+            if is_left {
+                continue;
+            }
             if self.coming.contains(&at) {
                 count.copied.entry(view.source(source).edit).or_default().push(number);
             } else if targets.contains(&id.0.op) {

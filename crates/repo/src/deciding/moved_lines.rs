@@ -9,19 +9,16 @@ use ogv_core::{
     Contender, Edit, EditId, Exchanged, OpId, Result, Signed, Wanted, WantedConflicts, split_lines,
 };
 use ogv_edit::{
-    Decision, Draft, SCAFFOLD_LABEL, Step, later_writers, movers_to_trace, other_edits_of_rivals,
+    Decision, Departed, Draft, SCAFFOLD_LABEL, SERIES, Step, UNDER_WAY_MS, cutters_for_rivals, later_writers,
+    movers_to_trace,
 };
 
 use crate::Snapshot;
 use crate::deciding::decide::contenders;
 use crate::deciding::reading::Reading;
 use crate::history::trace::{TracedHunk, Tracer};
+use crate::landing::operations::parts_of;
 use crate::undoing::undone_paths::deletes;
-
-/// An edit may reach a reader so much later than one with a later stamp.
-const UNDER_WAY_MS: u64 = 1000;
-/// So many of a rival's other edits are traced, the nearest in time.
-const SERIES: usize = 16;
 
 /// Some edits that may have the two ends of a move.
 type Work<'a> = BTreeMap<EditId, &'a Edit>;
@@ -47,11 +44,19 @@ impl Snapshot {
             Some((kept, _)) => self.unseen_series(draft, reading, kept.edit.op).await?,
             None => Vec::new(),
         };
-        let ops = writers.iter().chain(series.iter().flatten()).map(|it| it.op);
+        let departed = Departed::of(&case);
+        let ops = writers.iter().chain(&departed.suspects).chain(series.iter().flatten()).map(|it| it.op);
         let operations = self.operations_for(reading, ops.collect()).await?;
         let edit_of = |id: &EditId| Some((*id, operations[&id.op].op.edits().get(id.index as usize)?));
         let mut changes = BTreeMap::new();
-        for op in BTreeSet::from_iter(writers.iter().map(|it| it.op)) {
+        let ops = BTreeSet::from_iter(writers.iter().map(|it| it.op));
+        let may_have_one = |signed: &Signed| {
+            let is_in_parts = signed.op.claim().is_none() || !parts_of(signed).is_empty();
+            signed.op.is_claimed()
+                && (is_in_parts || signed.op.edits().iter().any(|it| departed.is_written_by(it)))
+        };
+        let suspects = departed.suspects.iter().map(|it| it.op).filter(|op| may_have_one(&operations[op]));
+        for op in &ops | &suspects.collect() {
             let change = match operations[&op].clone() {
                 signed if signed.op.is_claimed() => self.change_with(signed).await?.operations,
                 signed => vec![signed],
@@ -59,6 +64,8 @@ impl Snapshot {
             changes.insert(op, change);
         }
         let changes = changes.iter().map(|(op, change)| (*op, work_of(change)));
+        let changes = changes
+            .filter(|(op, work)| ops.contains(op) || work.values().any(|it| departed.is_written_by(it)));
         let changes = BTreeMap::from_iter(changes.filter(|(_, work)| may_move(work)));
         let series = Vec::from_iter(series.iter().map(|it| Work::from_iter(it.iter().filter_map(edit_of))));
         let inserting = Work::from_iter(later.iter().filter_map(edit_of).filter(|(_, edit)| inserts(edit)));
@@ -97,11 +104,11 @@ impl Snapshot {
         Ok(())
     }
 
-    /// Each rival with its author's other edits of the file that the author of `kept` may not have seen, if it has such.
+    /// Each rival with the edits that may have cut its lines and that the author of `kept` may not have seen, if it has such.
     async fn unseen_series(&self, draft: &Draft, reading: &Reading, kept: OpId) -> Result<Vec<Vec<EditId>>> {
         let mut series = Vec::new();
         for (view, conflict) in reading.case().files() {
-            let all = other_edits_of_rivals(draft, view, conflict);
+            let all = cutters_for_rivals(draft, view, conflict);
             if all.is_empty() {
                 continue;
             }
@@ -115,7 +122,7 @@ impl Snapshot {
             let last = known.map(|it| it.stamp).max().unwrap_or_default();
             for (rival, mut others) in all {
                 others.retain(|it| !read.contains(&it.edit) && it.stamp + UNDER_WAY_MS >= last);
-                others.sort_by_key(|it| it.stamp.abs_diff(rival.stamp));
+                others.sort_by_key(|it| (!draft.have_one_author(it, rival), it.stamp.abs_diff(rival.stamp)));
                 let near = others.iter().take(SERIES).chain([&rival]).map(|it| it.edit);
                 series.extend((!others.is_empty()).then(|| near.collect()));
             }

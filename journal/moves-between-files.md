@@ -68,8 +68,24 @@ two held edits were built on a move, one of them its undo, and `--all` took the 
 | 3018, 4016 | A moved `}` is misplaced or doubled. It has no letter, so it is not counted. |
 | 4010, 4012 | An undo leaves or brings back a line whose move a decision had kept |
 
+## Longer chains
+
+With up to four changes in the tree in place of two, 5 of 1,395 decisions doubled a line in silence. Each time a change that was no contender had taken it to another file. On main, a cut by another author than the paster lost one.
+
+| Added | It reads more only if |
+|---|---|
+| Up to 16 later edits that the view names are traced, if they change several files and write a text that has left the kept side's file | No rival's side explains why that text is gone |
+| On a branch, the same after a rival that writes the gained text | There is such a rival |
+| A rival's series takes in anyone's edit that made a gap and neither line beside it | The held author had not seen one |
+
+That left 1 of those 5. Seeds 4010, 4012 and 4015 of the table above pass too, as does 5013. A widened base may show a moved line and its copy, so only one writer's lines of a text now count as read without a look at the file as it was.
+Fresh histories still fail at about the old rate, each for a cause of its own. None of those that were read had lost a line.
+
+Conflicts from this project's history were made again with three commits as the rivals, by two authors and in up to three files. Of 240 decisions, main refused 2 and a branch 9. All 9 were by the older rule for moved records,
+which is over the aim of 1 in 50. Main is safe without that rule as its edits spend the gaps of a whole record, and a branch's duel would have to do the same.
+
 ## What it does not catch
 
 - A line that is cut from one file and pasted into another in two changes. Only other files' history could show that.
-- On main, a cut by another author than the paster, or one whose gap a later edit has spent.
-- A line that the rival has moved within its file, and a later change has moved on to another. That was the one failure in 900 random stories of three files. The gaps at the rival's other end name that change, so it could be traced too.
+- On main, a cut or a move to another file of which later edits have left no mark in the file. Only the file as it was would show that, and to read it for each keep on a busy file costs too much.
+- A line that is typed elsewhere while an undo restores it. The two spend no common gap. An undo could spend all of its file's, but would then contend with every edit beside it.

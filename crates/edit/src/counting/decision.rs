@@ -132,6 +132,10 @@ impl Draft {
         for (line, _) in rewrite.balance() {
             twins.get_mut(counted(&line.text)).into_iter().for_each(|it| it.at_hand.extend(line.id()));
         }
+        // A widened base may also have both a moved line and its copy. Only one writer's lines were surely there together.
+        for (_, twins) in twins.iter_mut().filter(|(text, _)| counts[**text].1 > 0) {
+            keep_commonest_writer(&mut twins.read);
+        }
         // Whoever saw one line of an edit saw the others.
         let seen = bases().flat_map(|it| &it.origins).map(|run| run.edit).chain([0]);
         let seen = FxHashSet::from_iter(
@@ -251,6 +255,13 @@ impl Draft {
         });
         Ok(counts)
     }
+}
+
+fn keep_commonest_writer(lines: &mut FxHashSet<LineId>) {
+    let mut writers = FxHashMap::<EditId, usize>::default();
+    lines.iter().for_each(|id| *writers.entry(id.0).or_default() += 1);
+    let commonest = writers.into_iter().max_by_key(|&(writer, count)| (count, writer));
+    lines.retain(|id| commonest.is_some_and(|(writer, _)| writer == id.0));
 }
 
 /// A line that a taken edit moves, and that a change to several files has taken out of this one. That may have moved it too.

@@ -78,8 +78,8 @@ With up to four changes in the tree in place of two, 5 of 1,395 decisions double
 | On a branch, the same after a rival that writes the gained text | There is such a rival |
 | A rival's series takes in anyone's edit that made a gap and neither line beside it | The held author had not seen one |
 
-That left 1 of those 5. Seeds 4010, 4012 and 4015 of the table above pass too, as does 5013. A widened base may show a moved line and its copy, so only one writer's lines of a text now count as read without a look at the file as it was.
-Fresh histories still fail at about the old rate, each for a cause of its own. None of those that were read had lost a line.
+That left 1 of those 5. Seeds 4010, 4012 and 4015 of the table above pass too, as does 5028. A widened base may show a moved line and its copy, so only one writer's lines of a text now count as read without a look at the file as it was.
+Fresh histories still fail at about the old rate. Of seeds 5000 to 5029, five do: 5001 and 5023 are refused for equal edits, 5012 and 5013 double a line, and 5010 brings one back. None loses one.
 
 Conflicts from this project's history were made again with three commits as the rivals, by two authors and in up to three files. Of 240 decisions, main refused 2 and a branch 9. All 9 were by the older rule for moved records,
 which is over the aim of 1 in 50. Main is safe without that rule as its edits spend the gaps of a whole record, and a branch's duel would have to do the same.

@@ -152,7 +152,10 @@ fn half_of(found: &Move, shares: &BTreeMap<FileId, Share>) -> Option<(FileId, bo
     // The file's own count sees all of anything else.
     let is_unseen = match is_lost {
         true => found.is_split(|end| end.0),
-        false => found.is_split(|end| end.1) || shares.values().any(|it| it.copies > 0 && it.now > 0),
+        false => {
+            found.is_split(|end| end.1)
+                || shares.values().any(|it| it.copies > 0 && (it.now > 0 || it.made > it.wanted))
+        }
     };
     if !is_unseen && shares.len() == 1 {
         return None;

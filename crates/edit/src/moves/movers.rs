@@ -147,7 +147,9 @@ fn movers_of_copies(view: &FileView, conflict: &Conflict) -> Vec<EditId> {
     let mut lines = Vec::from_iter(held(conflict).flat_map(|it| lines_by(view, it)));
     lines.retain(|line| is_worded(&line.text) && line.id().is_some_and(|id| copies.contains(&id)));
     let (copies, stamp) = (ByText::of(&lines), |line: &Line| line.origin.map(|it| it.0.stamp));
+    // A side that has been widened may bring that one back too.
     let mut file = lines_of(view, &view.lines);
+    file.extend(held(conflict).flat_map(sides).flat_map(|side| lines_of(view, &side.base)));
     file.retain(|line| !copies.has_this(line) && copies.like(line).any(|it| stamp(it) <= stamp(line)));
     file.iter().filter_map(|line| Some(line.id()?.0)).collect()
 }

@@ -24,8 +24,6 @@ use crate::{Config, files};
 pub(super) const LOG: &str = "node.log";
 /// How long to wait for nodes that may be paused or cut off, and so may never get further.
 const GRACE: Duration = Duration::from_secs(5);
-/// The nodes together get so many threads for each core. More would only take turns, each with cold caches.
-const OVERBOOKING: usize = 3;
 const FEWEST_THREADS: usize = 4;
 const THREADS: &str = "TOKIO_WORKER_THREADS";
 
@@ -171,7 +169,7 @@ impl ClusterDir {
         let mut command = Command::new(program);
         command.arg("node").arg(&folder).arg("--json").current_dir("/").process_group(0);
         let cores = std::thread::available_parallelism()?.get();
-        let share = (OVERBOOKING * cores / self.nodes().len()).max(FEWEST_THREADS);
+        let share = threads_of_each(self.nodes().len(), cores);
         if share < cores && std::env::var_os(THREADS).is_none() {
             command.env(THREADS, share.to_string());
         }
@@ -196,6 +194,12 @@ impl ClusterDir {
         let (url, log) = (self.url(node).to_string(), config.folder.join(LOG));
         Ok(Running { name, region, url, pid, dir: config.data, log, monitor })
     }
+}
+
+/// Nodes that share a machine share out its cores, and leave a share for their slow work and their clients. More threads
+/// would only take each other's cores, with locks in hand. See `journal/a-full-machine.md`.
+fn threads_of_each(nodes: usize, cores: usize) -> usize {
+    if nodes == 1 { cores } else { (cores / (nodes + 1)).max(FEWEST_THREADS) }
 }
 
 fn send(Report { pid, .. }: Report, signal: Signal) -> Result<()> {

@@ -20,6 +20,7 @@ kept up to date, so their figures belong to the commits that they name, and a la
 
 | Page | About |
 |---|---|
+| [What a full machine waits for](a-full-machine.md) | Too many workers, locks held without a core, and why 20,000 a second is still missed |
 | [The door](the-door.md) | Why only new work waits, how sponsors take turns, and what an overload still costs |
 | [Applying in lanes, and decoding once](applying-in-lanes.md) | The serial limit of a view, and why it still keeps its own text |
 | [From a client's frame to a saved pack](the-nodes-plain-path.md) | Signatures, a lone edit's short way, the tick, and why threads do not work in rounds |

@@ -52,7 +52,8 @@ These are from a very busy machine, in the `quick` profile, with two builds side
 **The door took slow disks for an overload.** With syncs of 100 ms, 400 a second fell to about 130, and the backlog grew without end. 0.5.0 lands all of such a load.
 The node did take the slow landings as its new measure, but only below 40% of its best rate. And the measure was the least of many uneven means, so the next landings were late again.
 Now lateness is excused, twice over, once it has lasted 0.8 s with about as many landings done and in hand as before the window. All of the 400 then landed, and the backlog was gone 8 s after the fault.
-A low rate alone would not do, since a collapse has one too. The price is that a true overload which begins near the capacity may be allowed a longer queue. That was not measured on 32 cores.
+A low rate alone would not do, since a collapse has one too. The first form was also granted in the dips of a true burst, and the window then grew to fill it: 10% were held, against 6. Now it takes 3 s after a surge, and fades if a higher load uses it up.
+In one more burst, 4.7% were held against 4.5 without any excuse. A true overload that begins near the capacity may still be allowed a longer queue. None of this was measured on 32 cores.
 
 **Two slow nodes kept each other's clients.** A node asked one node of each other region, and shed nobody if half of those were overloaded. [Separate machines](short-run-of-0.6.md) showed it first.
 Now it asks up to eight, and three in four must have a line of 300 ms, or of a quarter of its own. And it takes 90 ms of lateness to begin a window, as nodes that kept up were often 40 to 80 ms late there.

@@ -95,7 +95,12 @@ impl Landings {
         // Nodes feel each other's queues. If all allowed the same, the one that felt them most would be left with nothing.
         let allowed = allowed * (self.best / self.rate).min(MOST_SLOWED);
         let is_throttling = has_window && self.excess > allowed + self.excused;
-        self.excuse(is_throttling && self.has_shed_all(quickest + self.detour.as_secs_f64()), span);
+        let has_shed_all = self.has_shed_all(quickest + self.detour.as_secs_f64());
+        // If more calls have used an excuse up, they were the cause after all.
+        if has_window && !has_shed_all && self.excess > USED_UP * (allowed + self.excused) {
+            self.granted *= (-span.div_duration_f64(USED_UP_KEPT)).exp();
+        }
+        self.excuse(is_throttling && has_shed_all, span);
         self.lateness =
             excess / (self.excused + if has_window { allowed } else { allowed.max(ONSET_LATENESS) });
         self.lateness
@@ -112,7 +117,8 @@ impl Landings {
     fn excuse(&mut self, is_in_vain: bool, span: Duration) {
         self.in_vain = if is_in_vain { self.in_vain + span } else { self.in_vain.saturating_sub(span) };
         let needed = EXCUSE * self.excess;
-        if self.in_vain >= IN_VAIN {
+        let has_surged = self.best > SURGE * self.calm_rate;
+        if self.in_vain >= if has_surged { IN_VAIN_AFTER_SURGE } else { IN_VAIN } {
             tracing::info!(seconds = self.excess, "landings are late, and fewer calls do not mend that");
             (self.granted, self.in_vain) = (needed, Duration::ZERO);
         }
@@ -190,6 +196,16 @@ mod tests {
             scene.after(20, 100, 70, false);
             assert!(scene.after(1, 200, 180, false) > 1.0);
         }
+    }
+
+    #[test]
+    fn a_dip_in_a_burst_gets_no_excuse_and_one_that_more_calls_use_up_ends() {
+        let mut scene = Scene::calm();
+        scene.after(1, 300, 200, false);
+        assert!(scene.after(3, 60, 180, true) > 1.0);
+        assert!(scene.after(3, 60, 180, true) < 1.0);
+        scene.after(3, 200, 320, true);
+        assert!(scene.after(1, 200, 160, true) > 1.0);
     }
 
     #[test]

@@ -63,12 +63,18 @@ pub const IN_VAIN: Duration = Duration::from_millis(800);
 pub const MORE_LANDED: f64 = 1.05;
 pub const MORE_IN_HAND: f64 = 2.0;
 pub const CALM_SMOOTHING: f64 = 4.0;
+/// It takes this long if its best rate was so many times that, as calls are then the likely cause.
+pub const IN_VAIN_AFTER_SURGE: Duration = Duration::from_secs(3);
+pub const SURGE: f64 = 1.7;
 /// A node that has not been calm is taken to manage this share of its best rate.
 pub const FEW_THROUGH: f64 = 0.4;
 /// So many times their lateness is then excused. Once less would do, that fades over this long, and ends at this share.
 pub const EXCUSE: f64 = 2.0;
 pub const EXCUSE_KEPT: Duration = Duration::from_secs(4);
 pub const EXCUSE_ENDED: f64 = 0.25;
+/// It fades over this long while a higher load takes this share of it.
+pub const USED_UP_KEPT: Duration = Duration::from_secs(2);
+pub const USED_UP: f64 = 0.75;
 /// The quickest are remembered for one to two such periods, and the best rate fades over one.
 pub const QUICKEST_KEPT: Duration = Duration::from_secs(30);
 /// Fewer landings say nothing, and none counts for longer than this.

@@ -27,6 +27,11 @@ kept up to date, so their figures belong to the commits that they name, and a la
 | [The client's short way](the-clients-short-way.md) | A plain edit without copies or hedges, faster diffs, and why that gains so little |
 | [Files that must never be blended](generated-files.md) | Why one hunk over the whole file, and why the root's `.gitattributes` is read as it stands |
 | [Moves between files and edits](moves-between-files.md) | Why a second count and not another guess, and how a branch came to decide by main's rules |
+| [Keeping a change on one node](locality.md) | Why files that are born together share a shard, and a new one does not join its neighbours |
+| [What held up a change when a node froze](stalls-of-changes.md) | Five waits with a fixed limit, and what each cost |
+| [Git as a client](git-push.md) | A helper that only pushes, one copy of each line, and branches in the mirror |
+| [A cheap conflict](a-cheap-conflict.md) | What a decision used to read, what it reads now, and what was not worth building |
+| [The first run on separate machines](short-run-of-0.6.md) | Why twelve nodes cost no more than six did, and how one slow node holds up its region |
 
 ## Version 0.4
 
@@ -34,8 +39,6 @@ These replace what the pages below say on the same subjects.
 
 | Page | About |
 |---|---|
-| [Keeping a change on one node](locality.md) | Why files that are born together share a shard, and a new one does not join its neighbours |
-| [What held up a change when a node froze](stalls-of-changes.md) | Five waits with a fixed limit, and what each cost |
 | [The time of a build](time-of-a-build.md) | What boxing and link-time optimisation cost and gain, and the small build |
 | [The time of CI](time-of-ci.md) | Which cores were idle, and what now runs side by side |
 | [Nodes drive claims, and a witness publishes](witnesses.md) | How nodes land a change, so that no fault takes it back |
@@ -72,7 +75,6 @@ These replace what the pages below say on the same subjects.
 | [A cheaper client](a-cheaper-client.md) | What the client and the generator cost, and `log --grep` |
 | [A mirror that keeps up](a-mirror-that-keeps-up.md) | One commit for a rush, packs, and tags |
 | [A mirror's first parents are cuts](first-parents-are-cuts.md) | Merges for steps of several commits, and a commit for each branch |
-| [Git as a client](git-push.md) | A helper that only pushes, one copy of each line, and branches in the mirror |
 | [Reading a long history](reading-a-long-history.md) | `log`, `git at`, `sync` and `clone` beside Git, on 70,000 commits |
 | [Serving a request](serving-a-request.md) | The allocator, busy connections, and finding a path |
 | [What level 5 costs](what-level-5-costs.md) | This version and 0.3.0 in turn |
@@ -104,7 +106,6 @@ These replace what the pages below say on the same subjects.
 |---|---|
 | [Driving a claim](driving-a-claim.md) | Landing a whole change in two calls |
 | [A line is the edit that first wrote it](a-line-and-its-writer.md) | What makes two lines the same line |
-| [A cheap conflict](a-cheap-conflict.md) | What a decision used to read, what it reads now, and what was not worth building |
 | [Counting a decision's lines](counting-a-decisions-lines.md) | Why a keep is refused and not mended, and how seldom |
 | [Bringing a line back only once](reviving-lines.md) | Why two decisions cannot both restore one line |
 | [Deciding only what was seen](deciding-what-was-seen.md) | How `decide` knows what its user was shown |

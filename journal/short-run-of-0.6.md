@@ -29,4 +29,4 @@ No answer was wrong, and no change was seen half applied. Afterwards every ackno
 - **`fleet` was behind before its freeze.** The node with the hot file was full at 200 edits a second, and gave away all its other shards. Conflicts read through other nodes (`peer_conflicts`, `conflict_by_id`, `log`) cost as much as all saves, and were put off 21,000 times.
   Up to 7,156 conflicts were open. The `north` generator lost a third of its time to its host, so that region's figures say little.
 
-So the collapse has become a shortfall, but the brief's load is far off. Next come shedding by one slow node, the door's sense of lateness, and `fleet`'s reads of conflicts. A longer run would show nothing more before those are mended.
+So the collapse has become a shortfall, but the brief's load is far off. The door has since been [changed for the second and third of these](the-door.md), and that has not been run on separate machines. Next come `fleet`'s reads of conflicts.

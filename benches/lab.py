@@ -104,6 +104,18 @@ def off(name, n=1):
         ct[k] += 1; last[tid] = (k, t)
     span = max(times) - min(times) if times else 1
     return f"@{name} span {span:.2f} blocked threads/k per s: " + "; ".join(f"{tm[k]/span:.2f}/{ct[k]/span/1e3:.1f} {k}" for k in dict.fromkeys([k for k, _ in tm.most_common(int(22 * n))] + [k for k, _ in ct.most_common(int(14 * n))])) + "\n"
+def tree(name, w, least):
+    c, mv, tot = C.Counter(), C.Counter(), 0
+    for who, _, _, _, st in events(name, "cpu"):
+        if who != w or not st: continue
+        tot += 1; path = tuple(dict.fromkeys(s[0] for s in reversed(st) if s[2]))
+        for i in range(len(path)): c[path[:i + 1]] += 1
+        if re.search("memmove|clear_page|drop_in_pl|edata_heap|spin_unlock|from_iter", st[0][0]): mv[st[0][0][:9] + "<" + "<".join([s[0] for s in st[1:] if not s[1]][:1] + list(path[-1:]))] += 1
+    def show(p):
+        kids = sorted((k for k in c if k[:-1] == p and c[k] * 100 / tot >= least), key=lambda k: -c[k])
+        return " ".join(f"{k[-1].split('::')[-1]}={c[k]*100/tot:.1f}" + (f"({x})" if (x := show(k)) else "") for k in kids)
+    c = C.Counter({k: v for k, v in c.items() if v * 100 / tot >= least})
+    return f"@{name} {w} " + show(()) + "\n" + top("leaves", mv, 22, 100 / tot)
 def report(*jobs):
     with ProcessPoolExecutor(8) as p:
         for f in [p.submit(*j) for j in jobs]:

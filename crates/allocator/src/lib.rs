@@ -67,3 +67,31 @@ impl HugePages {
         disable_transparent_huge_pages(self.0).ok();
     }
 }
+
+pub fn lab() {
+    unsafe extern "C" {
+        fn mmap(a: usize, l: usize, p: i32, f: i32, fd: i32, o: i64) -> usize;
+        fn madvise(a: usize, l: usize, v: i32) -> i32;
+        fn mprotect(a: usize, l: usize, v: i32) -> i32;
+        fn mremap(a: usize, l: usize, n: usize, f: i32, ...) -> usize;
+        fn sched_setscheduler(pid: i32, policy: i32, p: *const i32) -> i32;
+    }
+    if std::env::var_os("LAB_BATCH").is_some() {
+        assert_eq!(unsafe { sched_setscheduler(0, 3, &0) }, 0);
+    }
+    if std::env::var_os("LAB_TEXT").is_some() {
+        const H: usize = 2 << 20;
+        let maps = std::fs::read_to_string("/proc/self/maps").unwrap();
+        let line = maps.lines().find(|l| l.contains("r-xp")).unwrap();
+        let (a, b) = line.split(' ').next().unwrap().split_once('-').unwrap();
+        let [a, b] = [a, b].map(|it| usize::from_str_radix(it, 16).unwrap());
+        unsafe {
+            let (len, new) = (b - a, mmap(0, b - a + 3 * H, 3, 0x22, -1, 0).next_multiple_of(H));
+            madvise(new, len + 2 * H, 14);
+            let new = new + a % H;
+            std::ptr::copy(a as *const u8, new as *mut u8, len);
+            mprotect(new, len, 5);
+            assert_eq!(mremap(new, len, len, 3, a), a);
+        }
+    }
+}

@@ -33,6 +33,7 @@ pub fn threads(load: &Load, clients: usize) -> Result<Vec<Handle>> {
     };
     let share = clients as f64 / f64::from(load.clients);
     let needed = (for_all * share * if share < 1.0 { APART } else { 1.0 }).ceil() as usize;
+    let needed = std::env::var("LAB_CREW").map_or(needed, |it| it.parse().unwrap());
     let (count, mut started) = (needed.clamp(1, Handle::current().metrics().num_workers()), STARTED.lock());
     while started.len() < count {
         let runtime = Builder::new_current_thread().enable_all().build()?;

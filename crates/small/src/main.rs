@@ -60,8 +60,13 @@ async fn bench(url: Option<String>, args: ogv_bench::Args) -> Result<()> {
     Ok(())
 }
 
+fn main() -> Result<()> {
+    ogv_allocator::lab();
+    run()
+}
+
 #[tokio::main]
-async fn main() -> Result<()> {
+async fn run() -> Result<()> {
     match Cli::parse().command {
         Command::Node { folder } => {
             match ogv_server::run_until_stopped(Config::load(&folder)?, async |_| Ok(())).await? {}

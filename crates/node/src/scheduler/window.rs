@@ -143,12 +143,12 @@ impl Window {
         let least = if is_shut { PRESSURE_TARGET * lateness.max(1.0) } else { 0.0 };
         // Writes that are slow while threads are idle wait for a disk, and another node has another.
         self.pressure.steer(if peak >= LEAST_WINDOW { delay.max(save).max(least) } else { 0.0 }, span);
-        if self.crowded_abroad.is_some_and(|said| now - said < CROWDING_KEPT) {
+        if std::env::var_os("LAB_NODOOR").is_some() || self.crowded_abroad.is_some_and(|said| now - said < CROWDING_KEPT) {
             self.pressure = Pressure::NONE;
         }
         let factor = (1.0 + GAIN * (1.0 - strain)).max(1.0 - GAIN);
         self.size = match self.size {
-            None if self.standing < ONSET => None,
+            None if self.standing < ONSET || std::env::var_os("LAB_NODOOR").is_some() => None,
             None => {
                 tracing::info!(
                     in_hand = peak,

@@ -205,16 +205,26 @@ impl Files {
         self.table.write()
     }
 
+    /// Unless anyone else has the table.
+    pub fn try_write(&self) -> Option<RwLockWriteGuard<'_, FileTable>> {
+        self.table.try_write()
+    }
+
+    /// For one look. It passes a writer that still waits for a reader, which may have lost its core for milliseconds.
+    fn glance(&self) -> RwLockReadGuard<'_, FileTable> {
+        self.table.read_recursive()
+    }
+
     pub fn len(&self) -> FileIx {
-        self.read().len()
+        self.glance().len()
     }
 
     pub fn find(&self, id: FileId) -> Option<FileIx> {
-        self.read().find(id)
+        self.glance().find(id)
     }
 
     pub fn get(&self, ix: FileIx) -> File {
-        *self.read().get(ix)
+        *self.glance().get(ix)
     }
 
     pub fn serves(&self, file: FileId) -> bool {

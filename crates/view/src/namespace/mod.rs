@@ -125,8 +125,8 @@ impl Namespace {
                     self.paths.serial(&entry.path, ix)?.map_or(Place::Unknown, |at| Place::At(at, entry.mode))
                 }
             };
-            let mut files = self.files.write();
-            if files.get(ix).renamed == file.renamed {
+            // It can be worked out again, and a writer that waits holds up readers.
+            if let Some(mut files) = self.files.try_write().filter(|it| it.get(ix).renamed == file.renamed) {
                 files.change(ix).place = place;
             }
         }

@@ -5,6 +5,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Included, Unbounded};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
@@ -15,11 +17,15 @@ use super::{KeyBytes, Value, filter};
 
 /// Keys are copied for sorting so many at a time, as writers wait meanwhile.
 const KEYS_PER_LOCK: usize = 1024;
+/// With 50,000 hashed rows, one look in eleven for an absent key takes the lock.
+const MARK_WORDS: usize = 1 << 13;
 
 #[derive(Default)]
 pub struct Layer {
     rows: RwLock<Rows>,
     order: RwLock<Order>,
+    /// A bit for the hash of each row that is put. Most keys that are sought are absent, and so wait for no writer.
+    marks: OnceLock<Box<[AtomicU64]>>,
 }
 
 /// Of the first `count` rows, the number of the last with each key.
@@ -60,6 +66,11 @@ fn spread(hash: u32) -> u64 {
     u64::from(hash) << 32 | u64::from(hash)
 }
 
+/// The word and the bit of [`Layer::marks`].
+fn mark_of(hash: u32) -> (usize, u64) {
+    (hash as usize / 64 % MARK_WORDS, 1 << (hash % 64))
+}
+
 impl Slot {
     fn key(self, bytes: &[u8]) -> &[u8] {
         &bytes[self.start..][..self.key as usize]
@@ -96,6 +107,9 @@ impl Layer {
     /// The same, for a row that [`Layer::get`] must find.
     pub fn put(&self, key: &[u8], value: Option<&[u8]>) {
         let (hash, tag) = (short_hash(key), tag_of(value));
+        let (word, bit) = mark_of(hash);
+        let marks = self.marks.get_or_init(|| (0..MARK_WORDS).map(|_| AtomicU64::new(0)).collect());
+        marks[word].fetch_or(bit, Ordering::SeqCst);
         let (Rows { bytes, slots, numbers }, value) = (&mut *self.rows.write(), value.unwrap_or_default());
         let is_it = |&(other, number): &(u32, u32)| other == hash && slots[number as usize].key(bytes) == key;
         let new = Slot { start: bytes.len(), key: key.len() as u32, tag };
@@ -118,7 +132,12 @@ impl Layer {
 
     /// Shows `look` the row's value, or gives `look` back if the layer says nothing of that row.
     pub fn get<T, F: FnOnce(&[u8]) -> T>(&self, key: &[u8], look: F) -> Result<Option<T>, F> {
-        let (hash, rows) = (short_hash(key), self.rows.read());
+        let hash = short_hash(key);
+        let (word, bit) = mark_of(hash);
+        if self.marks.get().is_none_or(|marks| marks[word].load(Ordering::SeqCst) & bit == 0) {
+            return Err(look);
+        }
+        let rows = self.rows.read_recursive();
         match rows.numbers.find(spread(hash), |&(other, number)| other == hash && rows.key(number) == key) {
             Some(&(_, number)) => Ok(rows.value(number).map(look)),
             None => Err(look),

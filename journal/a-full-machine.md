@@ -68,3 +68,16 @@ An operation costs 975 µs in the nodes and 470 in the load, and about 26 cores 
 | Nodes: clearing new pages, while memory grows in an overload | 4 to 16% |
 | Load: deciding conflicts | 28% |
 | Load: of all its time, deciding one again | 7% |
+
+## A minute at full size
+
+The runs above lasted 10 s on few files. These are of the release build of `e8626228`, for a minute, on 50 files for each operation a second. Each was made once, on the machine that we build on, while that was idle. No answer was wrong.
+
+| Offered | Landed | p99 | Nodes' µs | Generator's cores | Most conflicts open |
+|---|---|---|---|---|---|
+| `peak` at 15,000 | 14,970 | 252 ms | 834 | 5.5 | 624 |
+| `peak` at 18,000 | 16,424, with a growing backlog | 9.4 s | 1,033 | 7.9 | 3,048 |
+| `fleet` at 7,000 | 6,996 | 266 ms | 2,078 | 6.6 | 1,055 |
+
+The first took 141 s with its import and its digests. Six runs on a fresh machine, three at 16,000 and three at 14,000, were stopped by our own limits of 180 and 110 s, and left no figure. The second limit was too short for any such run.
+The first may hide a backlog: the host took 7% of the time in two of those three. So 16,000 is not shown to hold for a minute.

@@ -246,24 +246,31 @@ impl View {
         snapshot: &Snapshot,
     ) -> Result<Page<Changed>> {
         let mut items = Vec::new();
-        for (file, ix) in self.files.by_id(self.changed_after(since.lower.min(snapshot.lower), scope)?, after)
-        {
-            let after = self.namespace.place(ix, snapshot)?;
-            let has_stayed = self.files.get(ix).renamed <= since.lower.min(snapshot.lower)
-                && !self.namespace.paths.may_clash(ix);
-            let before = if has_stayed { after.clone() } else { self.namespace.place(ix, since)? };
-            let within =
-                |entry: &Option<Entry>| entry.as_ref().is_some_and(|entry| entry.path.is_within(scope));
-            if (within(&before) || within(&after))
-                && (before != after || self.content_differs(ix, since, snapshot)?)
-            {
-                items.push(Changed { file, before, after });
-            }
+        for (_, ix) in self.files.by_id(self.changed_after(since.lower.min(snapshot.lower), scope)?, after) {
+            items.extend(self.change_of(ix, since, scope, snapshot)?);
             if items.len() > limit {
                 break;
             }
         }
         Ok(Page::of(items, limit))
+    }
+
+    /// How a file differs between `since` and `snapshot`, if it may, and is within `scope` at either.
+    pub(crate) fn change_of(
+        &self,
+        ix: FileIx,
+        since: &Snapshot,
+        scope: &RepoPath,
+        snapshot: &Snapshot,
+    ) -> Result<Option<Changed>> {
+        let (file, after) = (self.files.get(ix), self.namespace.place(ix, snapshot)?);
+        let has_stayed =
+            file.renamed <= since.lower.min(snapshot.lower) && !self.namespace.paths.may_clash(ix);
+        let before = if has_stayed { after.clone() } else { self.namespace.place(ix, since)? };
+        let within = |entry: &Option<Entry>| entry.as_ref().is_some_and(|entry| entry.path.is_within(scope));
+        let differs = (within(&before) || within(&after))
+            && (before != after || self.content_differs(ix, since, snapshot)?);
+        Ok(differs.then_some(Changed { file: file.id, before, after }))
     }
 
     /// The files that may have changed after `tick`, with repeats. It may leave out those that were never within `scope`.

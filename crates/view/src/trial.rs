@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::api::{ConflictFilter, Hindrance, SetFacts, Verdict};
+use ogv_core::api::{Changed, ConflictFilter, Hindrance, SetFacts, Verdict};
 use ogv_core::{Age, Basis, Cut, FileId, OpId, RepoPath, Result, Shard, ShardSet, Token, TrackKind};
 use ogv_reduce::{Obstacle, Paths as _, claims_clash, path_obstacles};
 
@@ -80,9 +80,7 @@ impl View {
         let mut trial =
             Trial { view: self, claim, set, shards, snapshot, age, rivals, may_have_more, obstacles };
         let since = since.map(|cut| self.at(&Token { cluster: snapshot.token.cluster, packs: cut.clone() }));
-        let news =
-            since.map(|since| self.changed(&since?, &RepoPath::default(), None, usize::MAX - 1, snapshot));
-        let news = news.transpose()?.map(|page| page.items);
+        let news = since.map(|since| trial.news(&since?)).transpose()?;
         let only = news.as_ref().map(|news| BTreeSet::from_iter(news.iter().map(|it| it.file)));
         let Some(changed) = trial.try_files(only, effort)? else { return Ok(None) };
         if news.is_none_or(|news| news.iter().any(|it| it.before != it.after)) {
@@ -165,6 +163,17 @@ impl View {
 impl Trial<'_> {
     fn is_asked(&self, ix: FileIx) -> bool {
         self.shards.contains(Shard::of_file(self.view.files.get(ix).id))
+    }
+
+    /// What has changed after `since` and can bear on the claim: its own files, and those that contend for a path.
+    /// The rest of the repository is not looked at, as that would make a late trial later still.
+    fn news(&self, since: &Snapshot) -> Result<Vec<Changed>> {
+        let (view, tick) = (self.view, since.lower.min(self.snapshot.lower));
+        let own = self.set.members.iter().map(|member| member.ix);
+        let linked = own.filter(|&ix| view.files.get(ix).tick() > tick);
+        let files = BTreeSet::from_iter(linked.chain(view.namespace.paths.stirred_after(tick)));
+        let change = |ix| view.change_of(ix, since, &RepoPath::default(), self.snapshot).transpose();
+        files.into_iter().filter_map(change).collect()
     }
 
     fn hinder(&mut self, file: FileId, hindrance: Hindrance) {

@@ -191,3 +191,37 @@ fn a_path_that_is_created_and_deleted_again_and_again_costs_the_same() {
     });
     assert!(costs[3] < 1.2 * costs[0], "{costs:?}");
 }
+
+#[test]
+fn a_second_trial_finds_what_has_come_in_the_way_and_reads_no_other_file() {
+    let mut scene = Scene::new();
+    let (file, others) =
+        (scene.create("f"), Vec::from_iter((0..50).map(|it| scene.create(&format!("{it}")))));
+    let rewrite = |scene: &mut Scene, file, step| {
+        let text = format!("{}\n", scene.stamp);
+        let edit = scene.edit(|draft| draft.splice(&scene.read(file), 0..1, text).unwrap());
+        let [_, attempt] = scene.attempt(edit, None);
+        scene.end(&attempt, step);
+    };
+    let again = |scene: &Scene, attempt: &Signed, since: &Cut| {
+        let (view, before) = (&scene.view, scene.reduced_patches());
+        let verdict = view.trial(attempt.id, ShardSet::ALL, Some(since), &view.now().unwrap(), Effort::Full);
+        (verdict.unwrap().unwrap().obstacles, scene.reduced_patches() - before)
+    };
+    let [_, edit] = scene.attempt(scene.edit(|it| it.splice(&scene.read(file), 0..1, "x\n").unwrap()), None);
+    let to = RepoPath::new("new");
+    let [_, rename] = scene.attempt(scene.edit(|it| it.rename(&scene.read(others[0]), to).unwrap()), None);
+    let since = Cut::clone(&scene.view.cut());
+    others[1..].iter().for_each(|&other| rewrite(&mut scene, other, Step::Void));
+    assert_eq!(again(&scene, &edit, &since), (Vec::new(), 0.0));
+
+    rewrite(&mut scene, file, Step::Publish);
+    let entry = Entry { path: RepoPath::new("new"), mode: Mode::File };
+    let [_, rival] = scene.attempt(scene.edit(|draft| draft.create(entry, "a\n").unwrap()), None);
+    scene.end(&rival, Step::Publish);
+    for attempt in [&edit, &rename] {
+        let whole = scene.trial(attempt, &scene.view.now().unwrap()).obstacles;
+        assert!(!whole.is_empty());
+        assert_eq!(again(&scene, attempt, &since).0, whole);
+    }
+}

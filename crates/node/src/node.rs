@@ -59,7 +59,7 @@ impl Node {
         let layout = Arc::new(topology.layout().clone());
         let (vitals, views) = (Arc::<Vitals>::default(), Arc::<Views>::default());
 
-        let peers = Arc::new(Peers::new(id, network, topology));
+        let peers = Arc::new(Peers::new(id, tuning.release, network, topology));
         let known = peers.clone();
         let scheduler = Scheduler::start(tuning.work_bytes, tuning.cores, move || known.detour());
         let store = ogv_store::Config {

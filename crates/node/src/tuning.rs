@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use ogv_core::Release;
+
 /// None of these changes an answer.
 #[derive(Clone, Debug)]
 pub struct Tuning {
@@ -21,6 +23,8 @@ pub struct Tuning {
     pub ahead_bytes: usize,
     /// How many the node may use.
     pub cores: usize,
+    /// Only a test gives another than the build's, so that one build can play both sides of an upgrade.
+    pub release: Release,
     pub feed: crate::feed::Tuning,
     pub store: ogv_store::Tuning,
 }
@@ -36,6 +40,7 @@ impl Default for Tuning {
             absence: Duration::from_secs(600),
             ahead_bytes: 64 << 10,
             cores: 4,
+            release: Release::BUILT,
             feed: Default::default(),
             store: Default::default(),
         }

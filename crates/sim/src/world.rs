@@ -118,6 +118,7 @@ impl World {
             },
             ahead_bytes: [1, 1000, 64 << 10][(seed % 7 % 3) as usize],
             cores: 4,
+            release: ogv_core::Release::BUILT,
             work_bytes: 1 << 30,
             store: ogv_store::Tuning {
                 run_bytes: pick([1, 1500, 128 << 10]) as usize,

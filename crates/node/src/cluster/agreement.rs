@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use crate::cluster::ballot::{Ballot, Motion, Mover, Pledge, Vote, is_quorum};
 use crate::cluster::kept;
 use crate::cluster::membership::Membership;
-use crate::cluster::message::PeerCall;
+use crate::cluster::pact::Pact;
 
 const FILE: &str = "ballot";
 const FORMAT: u8 = 1;
@@ -127,7 +127,7 @@ impl Agreement {
         motion: &Motion,
         last_ballot: &mut u64,
     ) -> Option<Vec<Pledge>> {
-        let (peers, call) = (&self.membership.peers, PeerCall::Motion(motion.clone()));
+        let (peers, call) = (&self.membership.peers, Pact::Motion(motion.clone()).into());
         let ask = async |seat: NodeId| {
             let vote: Vote = peers.call_within(PATIENCE, seat, &call).await.ok()?;
             self.membership.level_layouts(seat, vote.layout_version).await;
@@ -195,7 +195,7 @@ impl Agreement {
         let (peers, own) = (&self.membership.peers, self.membership.layout());
         let Some(group) = own.layout.seat_of(peers.me) else { fail!(Unavailable, "this node has no seat") };
         let mates = own.layout.groups[group].seats.iter().copied().filter(|&seat| seat != peers.me);
-        let ask = async |mate| (mate, peers.call_within::<Vote>(PATIENCE, mate, &PeerCall::Pledge).await);
+        let ask = async |mate| (mate, peers.call_within::<Vote>(PATIENCE, mate, &Pact::Pledge.into()).await);
         for (mate, answer) in join_all(mates.map(ask)).await {
             let vote = answer?;
             if self.membership.level_layouts(mate, vote.layout_version).await.is_none() {

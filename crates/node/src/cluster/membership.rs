@@ -8,7 +8,7 @@ use ogv_core::{Group, Layout, NodeId, Result, SignedLayout, fail};
 use ogv_disk::Disk;
 use ogv_store::Store;
 
-use crate::cluster::message::PeerCall;
+use crate::cluster::pact::Pact;
 use crate::cluster::peers::Peers;
 
 /// How long a seat is waited for. It is more than the longest round trip between regions.
@@ -35,7 +35,7 @@ impl Membership {
     pub async fn spread(&self, layout: SignedLayout) -> Result<()> {
         let is_forced = layout.layout.is_forced_on(self.peers.topology().layout());
         self.follow(layout.clone()).await?;
-        let (call, topology) = (PeerCall::PutLayout(Box::new(layout)), self.peers.topology());
+        let (call, topology) = (Pact::PutLayout(Box::new(layout)).into(), self.peers.topology());
         let groups = &topology.layout().groups;
         let tell = async |&seat: &NodeId| self.peers.call_within::<()>(PATIENCE, seat, &call).await.is_ok();
         let told = join_all(groups.iter().map(|group| join_all(group.seats.iter().map(tell)))).await;
@@ -68,12 +68,12 @@ impl Membership {
     pub async fn level_layouts(&self, other: NodeId, version: u64) -> Option<()> {
         let own = self.layout();
         if version > own.layout.version {
-            self.follow(self.peers.call_within(PATIENCE, other, &PeerCall::GetLayout).await.ok()?)
+            self.follow(self.peers.call_within(PATIENCE, other, &Pact::GetLayout.into()).await.ok()?)
                 .await
                 .ok()?;
         } else if version < own.layout.version {
             self.peers
-                .call_within::<()>(PATIENCE, other, &PeerCall::PutLayout(Box::new((*own).clone())))
+                .call_within::<()>(PATIENCE, other, &Pact::PutLayout(Box::new((*own).clone())).into())
                 .await
                 .ok();
         }

@@ -1,24 +1,20 @@
 //! What nodes ask each other.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use ogv_core::api::Request;
 use ogv_core::{
-    Code, Cut, Error, FileId, OpId, Position, PublicKey, RepoPath, Result, ShardSet, SignedLayout, StreamId,
-    Token, codec, limits,
+    Code, Cut, Error, FileId, NodeId, OpId, Position, PublicKey, Release, RepoPath, Result, ShardSet,
+    StreamId, Token, codec, limits,
 };
 use ogv_view::Sought;
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::Ask;
+use crate::cluster::{Ask, Pact};
 
-use crate::cluster::ballot::Motion;
-
-/// Each is answered with a `Result` of what its handler in `rpc/peers.rs` returns.
+/// Each is answered with a `Result` of what its handler in `rpc/peers.rs` returns. All but the pact may change with each
+/// release, so a node refuses them if the caller has another.
 #[derive(Serialize, Deserialize)]
 pub enum PeerCall {
-    Store(Bytes),
     /// A client's request, which may be passed on `hops` more times.
     Answer {
         key: PublicKey,
@@ -46,70 +42,54 @@ pub enum PeerCall {
         token: Token,
         question: Question,
     },
-    Frontier,
     Serves(ShardSet),
     Audited {
         shards: ShardSet,
         fault: Option<String>,
     },
     Status,
-    GetLayout,
-    PutLayout(Box<SignedLayout>),
     /// What a view has missed of one group.
     Parcels(FeedRequest),
-    /// Asks a seat for its vote on the next layout.
-    Motion(Motion),
-    /// What a seat has promised and accepted so far.
-    Pledge,
-    /// The first packs of some streams that no holder has, and that views have or need.
-    Lost(Vec<Position>),
     Ask(Token, Ask),
     /// How busy it has been, if its layout has this version.
     Load(u64),
     /// Whether this pack, of a stream that the node holds, came by an import.
     IsImported(Position),
-    /// Someone waits for these claims to end.
-    Awaited(Vec<OpId>),
-    /// All that the node's store holds or its view has applied.
-    Reached,
-    Publish(crate::ingest::Plea),
-    /// What this node is doing with each of these attempts of its own.
-    Stages(Vec<OpId>),
-    /// To a retired witness of this attempt: a cut with all that it will ever have signed for it.
-    LastWord(OpId),
-    /// To a witness: what it has signed for this attempt, saved or not.
-    Word(OpId),
-    /// The machine's own clock, and the time that the node has kept.
-    Clock,
-    /// To the driver of an attempt: this rival will not be published before that is over.
-    Defers {
-        older: OpId,
-        younger: OpId,
-    },
-    /// Answered once its disk has these packs.
-    Synced(Cut),
-    /// Whether its view has applied these packs, and the edits that it had checked before have ended, after a short wait.
-    Applies(Cut),
-    /// How long each other seat of this group has not called it, unless the group is closed. It fails if its own packs are
-    /// not being saved. From now on it seals no copy of these operations that has been checked already.
-    Silences(u16, Vec<OpId>),
-    /// Whether this pack of the node's own has been saved for so long.
-    HasLongSaved(Position, Duration),
-    /// Whether the node's view has had this pack for some seconds, or had it before the node started.
-    HasStood(Position),
-    /// A cut that has the node's holds of the late edits in these packs.
-    Mended(Cut),
-    /// This node means to take an operation whose grant has been expired for so long.
-    Taking(OpId, Duration),
-    /// It means to refuse these for good, as their grants have expired.
-    Refusing(Vec<OpId>),
     /// What the seats of its region know to be saved, once its store has this pack.
     Glance(Position),
     /// How long new work waits at the node, if it is overloaded.
     AdmissionDelay,
+    /// It travels by itself: see [`PeerCall::encode`].
+    #[serde(skip)]
+    Pact(Pact),
+}
+
+/// Stands for the release in the head of a call that every release knows.
+const PACT: Release = Release(0);
+
+/// What a node says to a call that only its own release may make.
+pub fn other_release() -> Error {
+    Error::new(Code::Unavailable, "a node that was asked runs another release")
 }
 
 impl PeerCall {
+    /// The caller, the callee, the caller's release, and the call. That head never changes.
+    pub fn encode(&self, from: NodeId, to: NodeId, release: Release) -> Bytes {
+        match self {
+            Self::Pact(call) => codec::encode(&(from, to, PACT, call)).into(),
+            call => codec::encode(&(from, to, release, call)).into(),
+        }
+    }
+
+    /// The caller, the callee and the call, for a node of the release `own`.
+    pub fn decode(message: &[u8], own: Release) -> Result<(NodeId, NodeId, Self)> {
+        match codec::take(message)? {
+            ((from, to, PACT), call) => Ok((from, to, Self::Pact(codec::decode(call)?))),
+            ((from, to, release), call) if release == own => Ok((from, to, codec::decode(call)?)),
+            _ => Err(other_release()),
+        }
+    }
+
     /// Whether it is one of the small reads of which a busy node asks thousands a second.
     pub fn is_question(&self) -> bool {
         matches!(self, Self::Ask(..) | Self::Locate { .. } | Self::Fetch(_))

@@ -1,21 +1,21 @@
 //! Calls for whoever has the cluster's authority. A node answers them even while it serves no client.
 
-use ogv_core::{NodeId, Result, SignedLayout, codec};
+use ogv_core::{NodeId, Release, Result, SignedLayout, codec};
 use ogv_net::Link;
 use serde::de::DeserializeOwned;
 
-use crate::cluster::PeerCall;
+use crate::cluster::{Pact, PeerCall};
 
 /// The layout that `node` has. `link` must show a node's certificate.
 pub async fn layout_at(link: &Link, node: NodeId) -> Result<SignedLayout> {
-    call(link, node, PeerCall::GetLayout).await
+    call(link, node, Pact::GetLayout.into()).await
 }
 
 /// Has `node` take a later layout, with no vote.
 pub async fn give_layout(link: &Link, node: NodeId, layout: &SignedLayout) -> Result<()> {
-    call(link, node, PeerCall::PutLayout(Box::new(layout.clone()))).await
+    call(link, node, Pact::PutLayout(Box::new(layout.clone())).into()).await
 }
 
 async fn call<T: DeserializeOwned>(link: &Link, node: NodeId, call: PeerCall) -> Result<T> {
-    codec::decode(&link.call(codec::encode(&(node, node, call)).into()).await?)?
+    codec::decode(&link.call(call.encode(node, node, Release::BUILT)).await?)?
 }

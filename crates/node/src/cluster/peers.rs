@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
-use ogv_core::{Error, NodeId, Result, codec, fail};
+use ogv_core::{Error, NodeId, Release, Result, codec, fail};
 use ogv_net::{HEDGE_DELAY, Link, Network, OVERLOAD_PATIENCE, Rpc, hedged_by};
 use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
@@ -18,6 +18,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::message::PeerCall;
+use crate::cluster::pact::Pact;
 use crate::cluster::topology::Topology;
 use crate::scheduler::errand;
 use crate::vitals::Counter;
@@ -48,6 +49,7 @@ pub enum Lane {
 
 pub struct Peers {
     pub me: NodeId,
+    pub release: Release,
     loopback: OnceLock<Weak<dyn Loopback>>,
     pub network: Arc<dyn Network>,
     topology: RwLock<Arc<Topology>>,
@@ -68,9 +70,10 @@ pub struct Peers {
 }
 
 impl Peers {
-    pub fn new(me: NodeId, network: Arc<dyn Network>, topology: Topology) -> Self {
+    pub fn new(me: NodeId, release: Release, network: Arc<dyn Network>, topology: Topology) -> Self {
         Self {
             me,
+            release,
             loopback: OnceLock::new(),
             network,
             topology: RwLock::new(Arc::new(topology)),
@@ -118,7 +121,7 @@ impl Peers {
         for _ in 0..MEASUREMENTS {
             // Any answer will do, and every release refuses this at once.
             let (asked, call) =
-                (Instant::now(), self.send_bytes(envoy, Lane::Usual, &PeerCall::Store(Bytes::new())));
+                (Instant::now(), self.send_bytes(envoy, Lane::Usual, &Pact::Store(Bytes::new()).into()));
             let Ok(Ok(_)) = timeout(SLOW_HEDGE_DELAY, call).await else { break };
             least = Some(least.unwrap_or(Duration::MAX).min(asked.elapsed()));
         }
@@ -255,18 +258,18 @@ impl Peers {
         call: &PeerCall,
     ) -> impl Future<Output = Result<Bytes>> + use<> {
         let link = self.link(to, lane);
-        let message = codec::encode(&(self.me, to, call));
+        let message = call.encode(self.me, to, self.release);
         self.sent_bytes.add(message.len());
         let is_long_read = call.is_long_read();
         let spacing = if call.is_question() { *self.spacing.read() } else { Duration::ZERO };
         async move {
             match is_long_read {
                 true => {
-                    let call = async { link.rpc().await?.call_or_cancel(message.into(), spacing).await };
+                    let call = async { link.rpc().await?.call_or_cancel(message, spacing).await };
                     // Boxed, as nearly all calls are short ones.
                     Box::pin(errand::unless_abandoned(call)).await?
                 }
-                false => link.rpc().await?.call_spaced(message.into(), spacing).await,
+                false => link.rpc().await?.call_spaced(message, spacing).await,
             }
         }
     }
@@ -290,11 +293,11 @@ impl ogv_store::Peers for Peers {
     }
 
     fn call(&self, to: NodeId, message: Bytes) -> BoxFuture<'static, Result<Bytes>> {
-        Box::pin(self.send(to, Lane::Usual, &PeerCall::Store(message)))
+        Box::pin(self.send(to, Lane::Usual, &Pact::Store(message).into()))
     }
 
     fn call_for_bulk(&self, to: NodeId, message: Bytes) -> BoxFuture<'static, Result<Bytes>> {
-        Box::pin(self.send(to, Lane::Bulk, &PeerCall::Store(message)))
+        Box::pin(self.send(to, Lane::Bulk, &Pact::Store(message).into()))
     }
 }
 
@@ -309,7 +312,7 @@ impl Peers {
             let Some(node) = self.loopback.get().and_then(Weak::upgrade) else {
                 fail!(Unavailable, "this node is stopping"; "ask another");
             };
-            let answer = node.call_self(codec::encode(&(to, to, call)).into()).await;
+            let answer = node.call_self(call.encode(to, to, self.release)).await;
             errand::keep_part(answer.len())?;
             return codec::decode(&answer)?;
         }

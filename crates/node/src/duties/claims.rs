@@ -13,7 +13,7 @@ use ogv_core::{Cut, NodeId, OpId, Result, Shard, Step};
 use ogv_view::PendingClaim;
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::PeerCall;
+use crate::cluster::Pact;
 use crate::duties::Duties;
 use crate::duties::tuning::{
     DRIVER_ASKED, DRIVER_SILENT, REGION_TURN, ROUND, URGENT_ROUND, VOIDS, WATCHFUL_ROUND,
@@ -184,7 +184,7 @@ impl Duties {
     }
 
     async fn ask_driver(&self, driver: NodeId, watches: Vec<&mut Watch>) {
-        let call = PeerCall::Stages(watches.iter().map(|it| it.claim.id).collect());
+        let call = Pact::Stages(watches.iter().map(|it| it.claim.id).collect()).into();
         let asked = self.peers.call_while_up::<Vec<Option<Stage>>>(DRIVER_SILENT, driver, &call);
         for (watch, stage) in watches.into_iter().zip(asked.await.unwrap_or_default()) {
             watch.since = stage.map_or(watch.since, |_| Instant::now());

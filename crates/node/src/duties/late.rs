@@ -22,7 +22,7 @@ use ogv_view::Snapshot;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::PeerCall;
+use crate::cluster::Pact;
 use crate::duties::Duties;
 use crate::duties::tuning::{
     GLANCE, LATELY, MENDED_AT_ONCE, MOMENTS, PAST_KEPT_EVERY, ROUND, SAVED_KEPT, STOOD,
@@ -161,7 +161,7 @@ impl Duties {
             return Ok(None);
         };
         if let Some(group) = group.filter(|_| late.was_away && !late.was_apart) {
-            let call = PeerCall::HasStood(first);
+            let call = Pact::HasStood(first).into();
             late.is_just_saved = match self.peers.ask_most(&topology.layout().groups[group], &call).await {
                 Err(_) if self.feeds.unheard_for(STOOD).contains(&group) => false,
                 answers => !answers?.contains(&true),
@@ -188,7 +188,7 @@ impl Duties {
                 Duration::from_millis(self.signer.clock.now().saturating_sub(live.view.time_of(lost_at)?))
             }
         };
-        let call = PeerCall::HasLongSaved(pack, time);
+        let call = Pact::HasLongSaved(pack, time).into();
         Ok(self.peers.call_within(STOOD, pack.stream.writer(), &call).await.unwrap_or(false))
     }
 

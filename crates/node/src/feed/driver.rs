@@ -124,7 +124,7 @@ impl Driver {
             Request::Input(input) => self.inputs.push(input),
             Request::Accept(node, connection, open) => {
                 self.wires
-                    .insert(self.serial, (Wire::accepted(self.feeds.peers.me, node, connection), Some(open)));
+                    .insert(self.serial, (Wire::accepted(&self.feeds.peers, node, connection), Some(open)));
                 self.inputs.push(Input::Accepted(self.serial, node));
             }
             Request::Look(look) => {
@@ -216,10 +216,7 @@ impl Driver {
     fn perform(&mut self, output: Output) {
         let peers = &self.feeds.peers;
         match output {
-            Output::Dial(id, node) => {
-                let address = peers.topology().layout().node(node).address.clone();
-                self.wires.insert(id, (Wire::dial(peers.me, node, peers.network.clone(), address), None));
-            }
+            Output::Dial(id, node) => _ = self.wires.insert(id, (Wire::dial(peers, node), None)),
             Output::Send(id, message) => {
                 if let Some((wire, _)) = self.wires.get_mut(&id) {
                     peers.sent_bytes.add(wire.send(&message));

@@ -17,7 +17,7 @@ use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::PeerCall;
+use crate::cluster::Pact;
 use crate::feed::Feeds;
 use crate::feed::tuning::{BRIEFLY, OVERDUE};
 
@@ -169,7 +169,8 @@ impl Feeds {
 
     /// The saved packs that the seats of a group hold, void or not.
     pub async fn held_by(&self, group: &Group) -> Result<Cut> {
-        let ask = |&seat| self.peers.call_within::<Frontier>(OVERDUE, seat, &PeerCall::Frontier);
+        let call = Pact::Frontier.into();
+        let ask = |&seat| self.peers.call_within::<Frontier>(OVERDUE, seat, &call);
         let answers = join_all(group.seats.iter().map(ask)).await.into_iter().flatten();
         let ready = Vec::from_iter(answers.filter(|answer| answer.health == Health::Ready));
         if ready.len() < group.majority() {
@@ -196,7 +197,7 @@ impl Feeds {
             self.losses.note_missing(&missing);
             missing.extend(self.note_losses_of_store());
             if !missing.is_empty() {
-                let (topology, call) = (self.peers.topology(), PeerCall::Lost(missing));
+                let (topology, call) = (self.peers.topology(), Pact::Lost(missing).into());
                 let nodes = topology.layout().members();
                 join_all(nodes.map(|node| self.peers.call_within::<()>(BRIEFLY, node, &call))).await;
             }
@@ -205,13 +206,12 @@ impl Feeds {
 
     /// In each stream, the first pack of `cut` that no holder has, if the first `needed` of them are ready and say so.
     async fn absent_of(&self, cut: &Cut, needed: fn(&Group) -> usize) -> Vec<Position> {
-        let topology = self.peers.topology();
+        let (topology, call) = (self.peers.topology(), Pact::Frontier.into());
         let in_group = async |(index, group): (usize, &Group)| {
             let doubted =
                 Vec::from_iter(cut.iter().filter(|it| topology.layout().group_of(it.stream) == Some(index)));
             let holders = group.holders().filter(|_| !doubted.is_empty());
-            let answers = holders
-                .map(|holder| self.peers.call_within::<Frontier>(BRIEFLY, holder, &PeerCall::Frontier));
+            let answers = holders.map(|holder| self.peers.call_within::<Frontier>(BRIEFLY, holder, &call));
             let answers = join_all(answers).await;
             let is_ready =
                 |answer: &Result<Frontier>| answer.as_ref().is_ok_and(|it| it.health == Health::Ready);

@@ -23,7 +23,7 @@ mod view;
 mod wire;
 
 pub use feeds::{Feeds, Handed};
-pub use losses::Losses;
+pub use losses::{Frontier, Losses};
 pub use machine::{Glimpse, LinkId, Wait};
 pub use message::Entrant;
 pub use places::{Places, bytes_of, label_of};

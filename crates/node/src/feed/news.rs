@@ -10,7 +10,7 @@ use ogv_core::api::Health;
 use ogv_core::{Cut, Placement, Position, Result, fail};
 use tokio::time::Instant;
 
-use crate::cluster::PeerCall;
+use crate::cluster::Pact;
 use crate::feed::tuning::{FRESH, OVERDUE};
 use crate::feed::{Feeds, Wait};
 
@@ -57,7 +57,7 @@ impl Feeds {
     }
 
     pub async fn ask_seats(&self) -> Result<Cut> {
-        Ok(self.peers.ask_a_group::<Cut>(&PeerCall::Reached).await?.iter().flat_map(Cut::iter).collect())
+        Ok(self.peers.ask_a_group::<Cut>(&Pact::Reached.into()).await?.iter().flat_map(Cut::iter).collect())
     }
 
     /// All that this node's store holds or its view has applied. With `regional` placement, the store's copies of other

@@ -8,18 +8,21 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt};
 use futures::stream::{FuturesUnordered, StreamExt};
-use ogv_core::{NodeId, Result, codec};
+use ogv_core::{NodeId, Release, Result, codec};
 use ogv_net::{Connection, Network, Receiver, Sender};
 
+use crate::cluster::Peers;
 use crate::feed::message::Message;
 use crate::feed::tuning::REDIAL;
 
 /// Starts every message. A node that takes it for a call reads a number and then no node's id, and refuses it.
 const MARK: &[u8] = b"ogv feed\xff\xff\xff";
-const PROTOCOL: u8 = 1;
 
-/// What follows the mark: the protocol, the sender and the node that it means to reach.
-type Head = (u8, NodeId, NodeId);
+/// What follows the mark: the sender's release, the sender and the node that it means to reach. A feed link joins only
+/// nodes of one release.
+type Head = (Release, NodeId, NodeId);
+
+type Me = (Release, NodeId);
 
 pub enum Event {
     Heard(Message),
@@ -29,7 +32,7 @@ pub enum Event {
 
 pub struct Wire {
     pub node: NodeId,
-    me: NodeId,
+    me: Me,
     dialling: Option<BoxFuture<'static, Result<Connection>>>,
     receiver: Option<Receiver>,
     /// Away while it is `writing`.
@@ -38,14 +41,14 @@ pub struct Wire {
     waiting: Option<Bytes>,
 }
 
-/// The node that has dialled `me`, if this is the first message of a feed link.
-pub fn is_feed_link(message: &[u8], me: NodeId) -> Option<NodeId> {
-    open(message, me).map(|(from, _)| from)
+/// The node that has dialled this one, if this is the first message of a feed link.
+pub fn is_feed_link(message: &[u8], peers: &Peers) -> Option<NodeId> {
+    open(message, (peers.release, peers.me)).map(|(from, _)| from)
 }
 
-fn open(message: &[u8], me: NodeId) -> Option<(NodeId, &[u8])> {
-    let ((protocol, from, to), rest) = codec::take::<Head>(message.strip_prefix(MARK)?).ok()?;
-    (protocol == PROTOCOL && to == me).then_some((from, rest))
+fn open(message: &[u8], me: Me) -> Option<(NodeId, &[u8])> {
+    let ((release, from, to), rest) = codec::take::<Head>(message.strip_prefix(MARK)?).ok()?;
+    ((release, to) == me).then_some((from, rest))
 }
 
 /// Attempts overlap, as TCP's own retries are too far apart to notice a heal.
@@ -60,16 +63,17 @@ async fn dial(network: Arc<dyn Network>, address: String) -> Result<Connection> 
 }
 
 impl Wire {
-    pub fn dial(me: NodeId, node: NodeId, network: Arc<dyn Network>, address: String) -> Self {
-        let dialling = Some(dial(network, address).boxed());
+    pub fn dial(peers: &Peers, node: NodeId) -> Self {
+        let (me, address) = ((peers.release, peers.me), peers.topology().layout().node(node).address.clone());
+        let dialling = Some(dial(peers.network.clone(), address).boxed());
         Self { node, me, dialling, receiver: None, sender: None, writing: None, waiting: None }
     }
 
-    pub fn accepted(me: NodeId, node: NodeId, connection: Connection) -> Self {
+    pub fn accepted(peers: &Peers, node: NodeId, connection: Connection) -> Self {
         let (sender, receiver) = connection.split();
         Self {
             node,
-            me,
+            me: (peers.release, peers.me),
             dialling: None,
             receiver: Some(receiver),
             sender: Some(sender),
@@ -80,7 +84,7 @@ impl Wire {
 
     /// One at a time: the next may follow [`Event::Flushed`]. Gives its size.
     pub fn send(&mut self, message: &Message) -> usize {
-        let head: Head = (PROTOCOL, self.me, self.node);
+        let head: Head = (self.me.0, self.me.1, self.node);
         let mut bytes = Vec::with_capacity(message.weight());
         bytes.extend_from_slice(MARK);
         self.waiting.insert(codec::append(&(head, message), bytes).into()).len()

@@ -14,7 +14,7 @@ use ogv_core::{NodeId, Result, SecretKey, ShardSet};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::{Agreement, Mover, PeerCall, Vote};
+use crate::cluster::{Agreement, Mover, Pact, PeerCall, Vote, other_release};
 use crate::health::Status;
 use crate::health::balance::{Load, crowded, relieve, replace, replace_last, retire_filling};
 
@@ -89,7 +89,7 @@ impl Balancer {
         );
         let Some(rank) = watchers.iter().position(|&id| id == peers.me) else { return false };
         for &earlier in &watchers[..rank] {
-            if peers.call_within::<Vote>(PATIENCE, earlier, &PeerCall::Pledge).await.is_ok() {
+            if peers.call_within::<Vote>(PATIENCE, earlier, &Pact::Pledge.into()).await.is_ok() {
                 return false;
             }
         }
@@ -119,6 +119,11 @@ impl Balancer {
                     watch.silent_since.remove(&node);
                     is_settled &= load.is_some();
                     loads.insert(node, load.unwrap_or_default());
+                }
+                // It is up, and nothing is moved for balance until the upgrade is over.
+                Err(error) if error == other_release() => {
+                    watch.silent_since.remove(&node);
+                    is_settled = false;
                 }
                 Err(_) => _ = watch.silent_since.entry(node).or_insert_with(Instant::now),
             }

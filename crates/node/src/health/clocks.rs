@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::clock::{Clock, Reading, TOLERATED, Times, Trust};
-use crate::cluster::{PeerCall, Peers};
+use crate::cluster::{Pact, Peers};
 use crate::vitals::Vitals;
 
 /// How many clocks of a region are read, this one among them, and how many if there is no other region.
@@ -154,7 +154,7 @@ impl Clocks {
 /// The least by which the clock of `node` is surely ahead of this machine's, or behind it, and the same of its agreed time.
 async fn leads_of(node: NodeId, clock: &Clock, peers: &Peers) -> Option<(i64, Option<i64>)> {
     let (before, asked) = (clock.uncorrected() as i64, Instant::now());
-    let Times { machine, agreed } = peers.call_within(PATIENCE, node, &PeerCall::Clock).await.ok()?;
+    let Times { machine, agreed } = peers.call_within(PATIENCE, node, &Pact::Clock.into()).await.ok()?;
     let took = asked.elapsed().as_millis() as i64;
     let lead = |time: u64| 0.clamp(time as i64 - before - took, time as i64 - before);
     Some((lead(machine), agreed.map(lead)))

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
 use ogv_core::api::{Health, NodeStatus};
-use ogv_core::{Cut, Level};
+use ogv_core::{Cut, Level, NodeId, Result};
 use ogv_store::Store;
 
 use crate::clock::Clock;
-use crate::cluster::{Agreement, PeerCall, Peers};
+use crate::cluster::{Agreement, Condition, Pact, PeerCall, Peers, other_release};
 use crate::feed::Feeds;
 use crate::scheduler::Scheduler;
 use crate::views::Views;
@@ -62,6 +62,7 @@ impl Status {
         alarms.extend(loss_alarms);
         let features = live.as_ref().map(|it| it.view.catalog().features()).unwrap_or_default();
         let levels = [
+            ("release", self.peers.release.0.into()),
             ("supported_level", Level::SUPPORTED.0.into()),
             ("feature_level", features.level().0.into()),
             ("admits_format_1", features.admits_format_1().into()),
@@ -95,11 +96,22 @@ impl Status {
         }
     }
 
+    async fn of(&self, node: NodeId) -> Result<NodeStatus> {
+        match self.peers.call_within(PATIENCE, node, &PeerCall::Status).await {
+            Err(error) if error == other_release() => Ok(self
+                .peers
+                .call_within::<Condition>(PATIENCE, node, &Pact::Condition.into())
+                .await?
+                .of(node)),
+            answer => answer,
+        }
+    }
+
     /// Every node's, as far as this one can tell.
     pub async fn of_cluster(&self) -> Vec<NodeStatus> {
         let topology = self.peers.topology();
         let statuses = topology.layout().members().map(async |node| {
-            self.peers.call_within(PATIENCE, node, &PeerCall::Status).await.unwrap_or(NodeStatus {
+            self.of(node).await.unwrap_or(NodeStatus {
                 node,
                 health: Health::Unreachable,
                 layout_version: 0,

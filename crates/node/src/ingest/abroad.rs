@@ -4,7 +4,7 @@ use futures::future::{select_ok, try_join_all};
 use ogv_core::{Cut, NodeId, Result, Token, error};
 use parking_lot::Mutex;
 
-use crate::cluster::{PeerCall, Peers};
+use crate::cluster::{Pact, Peers};
 use crate::ingest::tuning::ABROAD_WAIT;
 use crate::views::LiveView;
 
@@ -26,7 +26,7 @@ impl Abroad {
             let packs =
                 Cut::from_iter(new.iter().filter(|it| topology.layout().group_of(it.stream) == Some(group)));
             if !holders.is_empty() && !packs.is_empty() {
-                let call = PeerCall::Synced(packs.clone());
+                let call = Pact::Synced(packs.clone()).into();
                 let asked = holders
                     .iter()
                     .map(|&holder| Box::pin(peers.call_within::<()>(ABROAD_WAIT, holder, &call)));

@@ -9,7 +9,7 @@ use ogv_core::{Cut, Error, NodeId, Result, error, fail};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::cluster::{PeerCall, Peers};
+use crate::cluster::{Pact, Peers};
 use crate::feed::{Feeds, Wait};
 use crate::ingest::earlier::stalled_seats;
 use crate::ingest::paths::Bounds;
@@ -68,7 +68,7 @@ pub async fn await_changes(query: &Query, feeds: &Feeds, live: &LiveView) -> Res
 /// Each node that answers must have applied `packs`, and no seat may have a write from before that is not saved yet.
 /// One that is silent may have sealed one, which nobody can take back.
 pub async fn await_binding(peers: &Peers, packs: Cut) -> Result<()> {
-    let (topology, call) = (peers.topology(), PeerCall::Applies(packs));
+    let (topology, call) = (peers.topology(), Pact::Applies(packs).into());
     let (layout, members) = (topology.layout(), Vec::from_iter(topology.layout().members()));
     let asked = Vec::from_iter(members.iter().map(|&id| peers.call_within::<bool>(BINDING_WAIT, id, &call)));
     let (began, answers) = (Instant::now(), join_all(asked).await);

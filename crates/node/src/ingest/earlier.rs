@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use ogv_core::{NodeId, OpId, Result};
 
-use crate::cluster::{PeerCall, Peers};
+use crate::cluster::{Pact, Peers};
 use crate::ingest::tuning::{LAST_SEAL, SILENCES_WAIT};
 
 /// What a seat says of the others of its group: how long each has not called it. `None` if that is closed.
@@ -17,7 +17,7 @@ type Silences = Option<Vec<(NodeId, Duration)>>;
 pub async fn stalled_seats(peers: &Peers, refused: &[OpId]) -> Vec<(NodeId, Duration)> {
     let topology = peers.topology();
     let each = (0..).zip(&topology.layout().groups).map(async |(index, group)| {
-        let call = PeerCall::Silences(index, refused.to_vec());
+        let call = Pact::Silences(index, refused.to_vec()).into();
         let ask = async |node| (node, peers.call_within::<Silences>(SILENCES_WAIT, node, &call).await);
         let asked = group.holders().filter(|node| group.retired || group.seats.contains(node));
         let answers = join_all(Vec::from_iter(asked.map(ask))).await;
@@ -34,7 +34,7 @@ pub async fn announce_refusals(peers: &Peers, refused: Vec<OpId>) -> Vec<OpId> {
     if refused.is_empty() {
         return refused;
     }
-    let (topology, call) = (peers.topology(), PeerCall::Refusing(refused.clone()));
+    let (topology, call) = (peers.topology(), Pact::Refusing(refused.clone()).into());
     let groups = topology.layout().groups.iter().filter(|group| !group.retired);
     let told = Vec::from_iter(groups.map(|group| peers.ask_most::<Vec<OpId>>(group, &call)));
     try_join_all(told).await.map_or(refused, |taken| taken.concat().concat())
@@ -42,7 +42,7 @@ pub async fn announce_refusals(peers: &Peers, refused: Vec<OpId>) -> Vec<OpId> {
 
 /// Asks most seats of one group, so one of them has heard of any refusal, or says that it may have forgotten.
 pub async fn may_be_refused(peers: &Peers, op: OpId, expired: Duration) -> Result<bool> {
-    Ok(peers.ask_a_group::<bool>(&PeerCall::Taking(op, expired)).await?.contains(&true))
+    Ok(peers.ask_a_group::<bool>(&Pact::Taking(op, expired).into()).await?.contains(&true))
 }
 
 /// A seat seals only while a majority answers it, so it has stopped soon after its last call to those that do.

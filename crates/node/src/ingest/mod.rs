@@ -27,7 +27,7 @@ mod work_paths;
 
 pub use abroad::Abroad;
 pub use admit::Admission;
-pub use claims::{Claims, Plea, Stage};
+pub use claims::{Claims, Plea, Stage, Testimony, Word};
 pub use gate::Gate;
 pub use keys::Keys;
 pub use node_keys::{NodeKeys, node_grant, node_grants, node_key};

@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use futures::future::{join_all, try_join_all};
 use futures::stream::{self, StreamExt};
-use ogv_core::api::{Health, NodeStatus, SetFacts};
+use ogv_core::api::{Health, SetFacts};
 use ogv_core::branch::Act;
 use ogv_core::{Age, Body, ClaimKind, Claimant, Code, Credited, Error, Level, OpId, Position};
 use ogv_core::{PublicKey, Raise, Result, Signed, Step, Token, error, fail};
 use ogv_view::Catalog;
 
-use crate::cluster::{PeerCall, Peers};
+use crate::cluster::{Condition, Pact, Peers};
 use crate::feed::Feeds;
 use crate::ingest::OwnClients;
 use crate::ingest::adoption::AdoptionCheck;
@@ -211,8 +211,9 @@ impl Rights {
     async fn check_level_is_unknown(&self, level: Level) -> Result<()> {
         let topology = self.peers.topology();
         let seats = topology.layout().groups.iter().flat_map(|group| &group.seats);
-        let ask = |&seat| self.peers.call_within::<NodeStatus>(SUPPORT_WAIT, seat, &PeerCall::Status);
-        let is_below = |it: &NodeStatus| {
+        let call = Pact::Condition.into();
+        let ask = |&seat| self.peers.call_within::<Condition>(SUPPORT_WAIT, seat, &call);
+        let is_below = |it: &Condition| {
             it.health == Health::Ready
                 && it.metrics.get("feature_level").is_none_or(|&own| own < level.0.into())
         };
@@ -225,8 +226,9 @@ impl Rights {
     /// A level is raised only once every node has said that it supports it.
     async fn check_support(&self, level: Level) -> Result<()> {
         let topology = self.peers.topology();
-        let ask =
-            async |id| (id, self.peers.call_within::<NodeStatus>(SUPPORT_WAIT, id, &PeerCall::Status).await);
+        let ask = async |id| {
+            (id, self.peers.call_within::<Condition>(SUPPORT_WAIT, id, &Pact::Condition.into()).await)
+        };
         let mut answers = stream::iter(Vec::from_iter(topology.layout().members().map(ask))).buffered(128);
         while let Some((id, answer)) = answers.next().await {
             let name = &topology.layout().node(id).name;

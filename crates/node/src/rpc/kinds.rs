@@ -4,7 +4,7 @@ use ogv_core::api::{Call, Query, Reading, Reply, Response};
 use ogv_core::{Code, Error, Result, WantedConflicts, codec};
 
 use crate::census::Ending;
-use crate::cluster::{Ask, PeerCall};
+use crate::cluster::{Ask, Pact, PeerCall};
 use crate::scheduler::errand;
 
 pub fn of_call(call: &Call, exact: bool) -> &'static str {
@@ -60,7 +60,7 @@ fn of_reading(Reading { wanted, .. }: &Reading, exact: bool) -> &'static str {
 
 pub fn of_peer_call(call: &PeerCall) -> &'static str {
     match call {
-        PeerCall::Store(_) => "peer_store",
+        PeerCall::Pact(Pact::Store(_)) => "peer_store",
         PeerCall::Parcels(_) => "peer_feed",
         PeerCall::Answer { .. } => "peer_forwarded",
         PeerCall::Locate { .. } | PeerCall::Fetch(_) => "peer_operations",

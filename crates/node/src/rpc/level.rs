@@ -6,10 +6,10 @@
 use std::time::Duration;
 
 use futures::future::select_ok;
-use ogv_core::api::{Health, NodeStatus};
+use ogv_core::api::Health;
 use ogv_core::{Level, NodeId, Result, fail};
 
-use crate::cluster::PeerCall;
+use crate::cluster::{Condition, Pact};
 use crate::rpc::Service;
 
 const ASKED_AT_ONCE: usize = 8;
@@ -39,7 +39,7 @@ impl Service {
     }
 
     async fn level_at(&self, node: NodeId) -> Result<Level> {
-        let status: NodeStatus = self.peers.call_within(PATIENCE, node, &PeerCall::Status).await?;
+        let status: Condition = self.peers.call_within(PATIENCE, node, &Pact::Condition.into()).await?;
         if status.health == Health::Starting {
             fail!(Unavailable, "that node is catching up too");
         }

@@ -7,6 +7,7 @@ mod forward;
 mod kinds;
 mod level;
 mod losses;
+mod pact;
 mod peers;
 
 use std::sync::Arc;

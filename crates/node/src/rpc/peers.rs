@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt};
-use ogv_core::{Code, Error, NodeId, codec, error};
+use ogv_core::{Code, Error, NodeId, error};
 use ogv_net::{Caller, Connection};
 use tokio::time::Instant;
 
@@ -17,7 +17,7 @@ impl Service {
     pub async fn serve_peer(self: &Arc<Self>, mut connection: Connection) {
         let _open = self.vitals.peer_connections.open();
         let Some(first) = connection.receiver.peek().await else { return };
-        if let Some(from) = is_feed_link(&first, self.peers.me) {
+        if let Some(from) = is_feed_link(&first, &self.peers) {
             return self.feeds.serve_link(from, connection).await;
         }
         ogv_net::serve_callers(connection, |message, caller| {
@@ -28,7 +28,7 @@ impl Service {
     }
 
     fn handle_message(self: Arc<Self>, message: Bytes, caller: Option<Caller>) -> BoxFuture<'static, Bytes> {
-        let decoded = codec::decode::<(NodeId, NodeId, PeerCall)>(&message);
+        let decoded = PeerCall::decode(&message, self.peers.release);
         let is_long_read = decoded.as_ref().is_ok_and(|(.., call)| call.is_long_read());
         let gone = caller.filter(|_| is_long_read).map(|caller| caller.gone());
         Box::pin(async move {
@@ -73,9 +73,8 @@ impl Service {
 
     async fn handle(&self, from: NodeId, call: PeerCall) -> Bytes {
         match call {
-            PeerCall::Store(message) => reply(self.store.handle(from, message).await),
+            PeerCall::Pact(call) => reply(self.keep_pact(from, call).await),
             PeerCall::Parcels(request) => reply(self.feeds.supply(&request).await),
-            PeerCall::Frontier => reply(Ok(self.feeds.frontier())),
             PeerCall::Answer { key, request, hops } => {
                 reply(Box::pin(self.answer_for_peer(key, request, hops)).await)
             }
@@ -94,45 +93,9 @@ impl Service {
                 reply(Ok(self.scheduler.is_overloaded().then(|| self.scheduler.delay())))
             }
             PeerCall::Status => reply(Ok(self.status.own())),
-            PeerCall::Motion(motion) => reply(self.agreement.vote(motion).await),
             PeerCall::Load(version) => reply(Ok(self.balancer.load(version))),
-            PeerCall::Pledge => reply(self.agreement.pledge().await),
-            PeerCall::Lost(firsts) => {
-                self.feeds.losses.note_missing(&firsts);
-                reply(Ok(()))
-            }
             PeerCall::IsImported(pack) => reply(self.duties.is_imported_here(pack).await),
-            PeerCall::HasStood(pack) => reply(Ok(self.duties.has_stood(pack))),
-            PeerCall::Mended(packs) => reply(self.duties.mended(&packs).await),
-            PeerCall::HasLongSaved(pack, time) => reply(Ok(self.duties.has_long_saved(pack, time))),
-            PeerCall::Awaited(claims) => {
-                self.duties.note_awaited(claims);
-                reply(Ok(()))
-            }
-            PeerCall::Reached => reply(self.feeds.reached()),
             PeerCall::Glance(pack) => reply(Ok(self.feeds.glance(pack).await)),
-            PeerCall::Publish(plea) => reply(self.claims.testify(plea).await),
-            PeerCall::Defers { older, younger } => {
-                self.claims.note_deferral(older, younger);
-                reply(Ok(()))
-            }
-            PeerCall::Stages(attempts) => reply(Ok(self.claims.stages(&attempts))),
-            PeerCall::LastWord(attempt) => reply(self.claims.last_word(attempt)),
-            PeerCall::Word(attempt) => reply(Ok(self.claims.word(attempt))),
-            PeerCall::Clock => reply(Ok(self.clock.times())),
-            PeerCall::Taking(op, expired) => reply(Ok(self.peers.intents.note_taking(op, expired))),
-            PeerCall::Refusing(ops) => reply(Ok(self.peers.intents.note_refusals(ops))),
-            PeerCall::Synced(packs) => reply(self.store.synced(&packs).await),
-            PeerCall::Applies(packs) => {
-                reply(async { Ok(self.admission.is_bound_by(&*self.views.any()?, &packs).await) }.await)
-            }
-            PeerCall::Silences(group, _) if self.store.is_closed(group) => reply(Ok(None::<()>)),
-            PeerCall::Silences(_, refused) => {
-                self.peers.intents.bars.lock().await.add(refused);
-                reply(self.store.silences().await.map(Some))
-            }
-            PeerCall::GetLayout => reply(Ok(self.membership.layout())),
-            PeerCall::PutLayout(layout) => reply(self.membership.adopt(*layout).await),
         }
     }
 }

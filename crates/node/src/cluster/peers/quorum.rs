@@ -4,13 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
-use ogv_core::api::NodeStatus;
 use ogv_core::{Group, Layout, NodeId, Placement, Result, fail};
 use ogv_net::hedged;
 use serde::de::DeserializeOwned;
 
 use super::Peers;
-use crate::cluster::PeerCall;
+use crate::cluster::{Condition, Pact, PeerCall};
 
 /// How long a node is waited for, and how long before others are asked too.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -66,7 +65,7 @@ impl Peers {
         }
         let seats = layout.groups.iter().filter(|group| !group.retired).flat_map(|group| group.seats.clone());
         let reach = async |seat| {
-            self.call_within::<NodeStatus>(PATIENCE, seat, &PeerCall::Status).await.map(|_| seat)
+            self.call_within::<Condition>(PATIENCE, seat, &Pact::Condition.into()).await.map(|_| seat)
         };
         let (mut asked, mut reached) = (FuturesUnordered::from_iter(seats.map(reach)), BTreeSet::new());
         while !is_writing_side(layout, &reached) {

@@ -11,7 +11,7 @@ use tokio::sync::Notify;
 
 use super::Claims;
 use super::tuning::RIVAL_WAIT;
-use crate::cluster::PeerCall;
+use crate::cluster::Pact;
 use crate::views::LiveView;
 
 /// The attempts that defer to each of this node's own.
@@ -50,7 +50,7 @@ impl Claims {
     pub(super) fn defer(&self, live: &LiveView, older: OpId, younger: OpId) {
         let attempt = live.view.pending_claim(older).and_then(|it| it.attempt);
         if let Some(driver) = attempt.filter(|it| self.is_witnessed(it)).map(|it| it.driver) {
-            let (peers, call) = (self.query.peers.clone(), PeerCall::Defers { older, younger });
+            let (peers, call) = (self.query.peers.clone(), Pact::Defers { older, younger }.into());
             tokio::spawn(async move { peers.call_within::<()>(RIVAL_WAIT, driver, &call).await });
         }
     }

@@ -25,7 +25,7 @@ use super::tuning::*;
 use super::turns::Turn;
 use super::witness::{Plea, Testimony};
 use super::{Claims, Stage, reach};
-use crate::cluster::PeerCall;
+use crate::cluster::Pact;
 use crate::feed::Entrant;
 use crate::ingest::paths::Bounds;
 use crate::ingest::rights::Context;
@@ -378,7 +378,7 @@ impl Driver {
         let (shards, ..) = live.watch(live.view.shards_for_trial(attempt, &now))?;
         let mut nodes = BTreeSet::from_iter(shards.iter().flat_map(|shard| topology.serving(shard).to_vec()));
         nodes.retain(|&node| node == peers.me || !peers.is_down(node));
-        let call = PeerCall::Mended(Cut::clone(&now.cut));
+        let call = Pact::Mended(Cut::clone(&now.cut)).into();
         let hear = async |node| live.reach(&peers.call_while_up::<Cut>(STOOD, node, &call).await?).await;
         timeout(STOOD, join_all(Vec::from_iter(nodes.into_iter().map(hear)))).await.ok();
         Ok(())
@@ -532,13 +532,14 @@ impl Driver {
                 }
                 let is_first = std::mem::replace(&mut own.may_void, false);
                 let other = witnesses.into_iter().find(|&other| other != witness && !is_first);
-                let call = PeerCall::Publish(Plea {
+                let call = Pact::Publish(Plea {
                     attempt: own.id,
                     cut: cut.clone(),
                     tried_at,
                     has_condition,
                     in_doubt: other.map(|other| (other, began.elapsed().min(patience))),
-                });
+                })
+                .into();
                 // It has to be reached, and then to save its word.
                 let expected =
                     peers.round_trip(witness).filter(|_| !has_condition).map(|trip| 2 * trip + slack);
@@ -731,7 +732,7 @@ impl Driver {
         if !self.claims.is_witnessed(&attempt) || peers.has_stopped(attempt.driver) {
             return None;
         }
-        let call = PeerCall::Stages(vec![id]);
+        let call = Pact::Stages(vec![id]).into();
         peers.call_while_up::<Vec<_>>(time, attempt.driver, &call).await.ok()?.pop()?
     }
 
@@ -762,7 +763,7 @@ impl Driver {
             nodes.iter().for_each(|&node| by_node.entry(node).or_default().push(id));
         }
         for (node, attempts) in by_node {
-            let (peers, call) = (peers.clone(), PeerCall::Awaited(attempts));
+            let (peers, call) = (peers.clone(), Pact::Awaited(attempts).into());
             tokio::spawn(async move { peers.call_within::<()>(Duration::from_secs(1), node, &call).await });
         }
     }

@@ -25,7 +25,7 @@ use ogv_core::{Body, Cut, NodeId, OpId, Position, Result, Step};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-pub use witness::Plea;
+pub use witness::{Plea, Testimony, Word};
 
 use crate::feed::Feeds;
 use crate::ingest::{Gate, Keys, Signer};

@@ -18,7 +18,7 @@ use tokio::time::Instant;
 
 use super::tuning::{FRESH_LOOK, LONG_TRIAL, WITNESS_WAIT};
 use super::{Claims, Stage, reach};
-use crate::cluster::PeerCall;
+use crate::cluster::Pact;
 use crate::views::LiveView;
 
 /// What this seat has signed, or is about to, for attempts that its view has not seen end.
@@ -130,7 +130,7 @@ impl Claims {
     /// Brings the view to the last word of an attempt's retired witnesses. A look could miss what they have not saved yet.
     pub async fn hear_retired(&self, live: &LiveView, claim: &PendingClaim) -> Result<()> {
         let (peers, topology) = (&self.query.peers, self.query.peers.topology());
-        let (layout, call) = (topology.layout(), PeerCall::LastWord(claim.id));
+        let (layout, call) = (topology.layout(), Pact::LastWord(claim.id).into());
         let Some(attempt) = claim.attempt.filter(|it| it.cluster == layout.cluster) else { return Ok(()) };
         for seat in attempt.witnesses {
             if layout.groups.iter().any(|it| it.retired && it.seats.contains(&seat))
@@ -281,7 +281,7 @@ impl Claims {
 
     /// The other witness's word, unless its answer is overdue.
     async fn word_of(&self, node: NodeId, attempt: OpId) -> Option<Result<Option<Word>>> {
-        let (peers, call) = (&self.query.peers, PeerCall::Word(attempt));
+        let (peers, call) = (&self.query.peers, Pact::Word(attempt).into());
         tokio::select! {
             biased;
             answer = peers.call(node, &call) => Some(answer),
@@ -321,7 +321,7 @@ impl Claims {
         let (peers, driver) =
             (&self.query.peers, claim.attempt.expect("only an attempt has witnesses").driver);
         let stages = peers
-            .call_while_up::<Vec<Option<Stage>>>(FRESH_LOOK, driver, &PeerCall::Stages(vec![claim.id]))
+            .call_while_up::<Vec<Option<Stage>>>(FRESH_LOOK, driver, &Pact::Stages(vec![claim.id]).into())
             .await;
         stages.is_ok_and(|it| it == [None])
     }

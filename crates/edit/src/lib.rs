@@ -42,9 +42,8 @@ pub use drafting::seal::{About, Outgoing, Sealed, Signer};
 pub use drafting::sparse::{Blank, Sparse};
 pub use drafting::split::outgrows_an_edit;
 pub use moves::across_files::{LineMoves, Step};
-pub use moves::movers::{
-    Departed, SERIES, UNDER_WAY_MS, cutters_for_rivals, edits_since, later_writers, movers_to_trace,
-};
+pub use moves::elsewhere::Elsewhere;
+pub use moves::movers::{edits_since, later_writers, movers_to_trace};
 pub use moves::reorder::{check_moves, outlives_a_removal};
 pub use text::chunk::{Chunks, is_binary, is_blob, lacks_lines};
 pub use text::diff::{Change, diff, diff_lines, substituted};

@@ -119,6 +119,12 @@ impl Repository {
         self.with_state(self.find(target)?, |state| state.view(wanted))
     }
 
+    pub fn removers(&self, sought: &ogv_core::api::Removals) -> Result<ogv_core::api::Removers> {
+        let found =
+            self.with_state(self.find(&Target::File(sought.file))?, |it| it.removers(sought, &(), false))?;
+        Ok(found.expect("only a quick search gives up"))
+    }
+
     pub fn content(&self, target: &Target) -> Result<Content> {
         Ok(self.find(target)?.content.0.content())
     }

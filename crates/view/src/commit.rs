@@ -107,6 +107,7 @@ impl View {
                 operations: operations.clone(),
             },
             sieves: Sieves::new(cache_bytes / SIEVES_SHARE),
+            removals: Default::default(),
             applying: Mutex::default(),
             shards,
             storage,

@@ -21,6 +21,7 @@
 //! | `content` | Reduced files |
 //! | `conflicts`, `digest` | The index of open conflicts; the running sums |
 //! | `sieve` | Which words each file may have |
+//! | `removals` | Which texts a contested file's latest edits remove |
 //! | `apply`, `commit`, `moving`, `read`, `search`, `check`, `guarded`, `trial`, `audit` | No state: the work that takes several parts |
 
 mod apply;
@@ -41,6 +42,7 @@ mod moving;
 mod namespace;
 mod operations;
 mod read;
+mod removals;
 mod search;
 mod sets;
 mod shards;
@@ -108,6 +110,7 @@ pub struct View {
     conflicts: conflicts::Conflicts,
     digests: digest::Digests,
     sieves: sieve::Sieves,
+    removals: removals::KeptPages,
     /// Held while packs are applied, and while a commit sets aside what it will save.
     applying: Mutex<()>,
 }

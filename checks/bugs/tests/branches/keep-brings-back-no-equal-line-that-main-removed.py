@@ -1,8 +1,6 @@
 """A file has `lock` twice. A branch moves the first. On main, A edits beside it, C moves it likewise, and D removes the second.
 The branch's side is kept. Wrong: it has the second `lock` again. Right: it has one, or the keep is refused. CONTROL=1: the second is another line."""
 
-# Known issue: If main has moved a line and removed an equal one elsewhere, keeping a branch's own move of the first may bring back the second. Remove it again on the branch. [wrong answer]
-
 from story import *
 
 A, B, C, D = start("ABCD")

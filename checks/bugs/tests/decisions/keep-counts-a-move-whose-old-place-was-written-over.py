@@ -1,8 +1,6 @@
 """D cuts a line, E rewrites the line above its place, and A pastes it elsewhere. B's stale insertion at that place is kept.
 Wrong: the line is nowhere. Right: it is there once, or the keep is refused. CONTROL=1: E rewrites nothing."""
 
-# Known issue: On main, if a line was cut in one edit and pasted in another, and a later edit has changed the place of the cut, keeping a held edit against the paste removes the line. The result counts it under `removed` as the rival's: undo the keep, and give the merged file. Likewise, a line that has gone to another file can come back, if nothing is left here of the change that moved it. [lost work]
-
 from story import *
 
 A, B, C, D, E = start("ABCDE")

@@ -103,6 +103,11 @@ fn half_of_a_move_between_files_or_edits_is_refused() {
         ("0 x 1 2 3|5", &["0 1 2 3 x|5"], "0 1 2 3|5 x", true),
         ("0 1 2 3 x 4", &["0 1 2 3 4", "0 x 1 2 3 4"], "0 b 1 2 3 x 4", false),
         ("0 1 2 3 x 4", &["D:0 1 2 3 4", "0 x 1 2 3 4"], "0 b 1 2 3 x 4", false),
+        // Nothing is left of the cut, as another edit or the paste itself has written over its place.
+        ("0 1 2 3 4 x 5", &["D:0 1 2 3 4 5", "D:0 1 2 3 e 5", "0 x 1 2 3 e 5"], "0 b 1 2 3 4 x 5", false),
+        ("0 1 2 3 4 x 5", &["D:0 1 2 3 4 5", "0 x 1 2 3 a 5"], "0 b 1 2 3 4 x 5", false),
+        ("0 1 2 3 4 x 5", &["D:0 1 2 3 4 d 5", "0 x 1 2 3 4 d 5"], "0 b 1 2 3 4 x 5", false),
+        ("1 2 3 4 x|5", &["1 x 2 3 4|5", "D:1 2 3 4|5 x", "D:d 3 4|5 x"], "1 2 3 4 x b", false),
         ("0 1 2 3 x 4", &["0 x 1 2 3 x 4", "D:0 x 1 2 3 4"], "0 b 1 2 3 x 4", false),
         ("1 2 3 4 x|5 6", &["1 x 2 3 4|5 6", "D:1 2 3 4|5 x 6"], "1 2 3 4 x b", false),
         ("1 2 3 4 5 x|6", &["1 x 2 3 4 5|6", "D:1 2 3 x 4 5|6", "1 2 3 4 5|6 x"], "1 2 3 4 5 x b", false),

@@ -73,6 +73,37 @@ fn a_rivals_copy_in_the_kept_sides_base_excuses_no_double() {
     })
 }
 
+/// With more edits than its node searches, the file is read as it was.
+#[test]
+fn a_cut_is_found_however_many_edits_have_come_since() {
+    for edits in [0, 100, 1100] {
+        run(async |world| {
+            let [f] = world.start_with([("f", "0 old 1 2 3 x 4 5 6 busy")]).await;
+            world.land('A', [put(&f, "0 a 1 2 3 x 4 5 6 busy")]).await;
+            world.land('B', [put(&f, "0 b 1 2 3 x 4 5 6 busy")]).await;
+            for number in 0..edits {
+                world.land('E', [splice(&world.read("f").await, 9..10, &format!("e{number}"))]).await;
+            }
+            world.land('D', [splice(&world.read("f").await, 5..6, "")]).await;
+            world.land('E', [splice(&world.read("f").await, 4..6, "e")]).await;
+            world.land('C', [splice(&world.read("f").await, 1..2, "x")]).await;
+            let kept = world.by('D').choose(&world.only_conflict().await.seen, keep("B"), "").await;
+            assert_eq!(kept.err().map(|it| it.code), Some(Code::Ambiguous), "after {edits} edits");
+        })
+    }
+}
+
+#[test]
+fn a_keep_brings_back_no_twin_of_a_line_that_both_have_moved() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1 lock 2 3 4 5 6 lock 7")]).await;
+        world.land('A', [put(&f, "1 2 3 lock 4 5 6 7")]).await;
+        world.land('B', [put(&f, "1 2 3 lock b 4 5 6 lock 7")]).await;
+        world.decide('D', keep("B")).await;
+        assert_eq!(world.text("f").await, lines("1 2 3 lock b 4 5 6 7"));
+    })
+}
+
 #[test]
 fn a_bot_leaves_open_what_would_double_a_line_and_decides_the_rest() {
     run(async |world| {

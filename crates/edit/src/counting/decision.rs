@@ -249,9 +249,19 @@ impl Draft {
         let moved = self.findings.moves.brought().map(|(text, _)| counted(text));
         let old =
             FxHashSet::from_iter(all.flat_map(|it| split_lines(&it.base.text)).map(counted).chain(moved));
+        // Of a text that the file keeps, that version would show little but the coming and going of equal lines.
+        let mut left = FxHashMap::default();
+        if self.findings.unsearched.contains(&rewrite.view.file) {
+            left.extend(counts.iter().map(|(text, (_, more))| (*text, *more)));
+            counted_lines(&rewrite.view.lines.text)
+                .into_iter()
+                .for_each(|it| _ = left.entry(it).and_modify(|it| *it += 1));
+        }
         counts.retain(|text, (count, more)| match usize::try_from(*more) {
             Ok(more) => more > count.added,
-            Err(_) => more.unsigned_abs() > count.removed && old.contains(text),
+            Err(_) => {
+                more.unsigned_abs() > count.removed && (old.contains(text) || left.get(text) == Some(&0))
+            }
         });
         Ok(counts)
     }

@@ -154,7 +154,9 @@ fn half_of(found: &Move, shares: &BTreeMap<FileId, Share>) -> Option<(FileId, bo
         true => found.is_split(|end| end.0),
         false => {
             found.is_split(|end| end.1)
-                || shares.values().any(|it| it.copies > 0 && (it.now > 0 || it.made > it.wanted))
+                || shares
+                    .values()
+                    .any(|it| it.copies > 0 && (it.now > 0 || it.copies > 1 || it.made > it.wanted))
         }
     };
     if !is_unseen && shares.len() == 1 {

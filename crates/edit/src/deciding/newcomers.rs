@@ -99,7 +99,10 @@ impl Draft {
         [carried, rivals]: [&[&Contender]; 2],
     ) -> Result<()> {
         let restored = from_before(rewrite.view, carried, rivals);
-        if between.is_empty() && self.findings.inserted.is_empty() && restored.is_empty() {
+        // A file's first lines have replaced none.
+        let is_first = |line: &Line| line.id().is_some_and(|id| id.0 == rewrite.view.file.0);
+        let takes_first = rewrite.balance().any(|(line, more)| more < 0 && is_first(line));
+        if between.is_empty() && self.findings.inserted.is_empty() && restored.is_empty() && !takes_first {
             return Ok(());
         }
         let (view, all) = (rewrite.view, carried.iter().chain(rivals).flat_map(|it| sides(it)));
@@ -112,7 +115,8 @@ impl Draft {
         let known = FxHashSet::from_iter(known);
         let new_in = |run: &[Line]| {
             let texts = run[0].id().and_then(|id| self.findings.inserted.get(&id.0));
-            let is_inserted = texts.is_some_and(|it| run.iter().all(|line| it.contains(&line.text[..])));
+            let is_inserted = run[0].id().is_some_and(|id| id.0 == view.file.0)
+                || texts.is_some_and(|it| run.iter().all(|line| it.contains(&line.text[..])));
             let unknown = run.iter().filter(|line| !known.contains(counted(&line.text))).filter_map(Line::id);
             let is_new = |id: &LineId| !shown.contains(id) && (is_inserted || between.contains(id));
             unknown.filter(|id| is_new(id) || restored.contains(id)).collect()

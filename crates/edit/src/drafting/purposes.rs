@@ -38,6 +38,8 @@ pub struct Findings {
     pub moves: crate::LineMoves,
     /// The lines that those later writers have only added.
     pub inserted: crate::Insertions,
+    /// The files with too many edits for their nodes to say who has cut a line. Only an earlier version then shows that.
+    pub unsearched: BTreeSet<FileId>,
     /// What the writers that [may have twins](crate::may_have_twins) replace.
     pub replaces: Replaces,
 }

@@ -3,6 +3,7 @@
 pub(crate) mod across_files;
 pub(crate) mod blocks;
 pub(crate) mod changed_texts;
+pub(crate) mod elsewhere;
 pub(crate) mod in_decision;
 pub(crate) mod in_undo;
 pub(crate) mod movers;

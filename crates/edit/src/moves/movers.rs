@@ -2,29 +2,25 @@
 //!
 //! As a rule there are none. None is found by reading anything but the conflict's own files.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
-use std::ops::Range;
 
-use ogv_core::{Conflict, Contender, Edit, EditId, FileView, Piece, Source, SourceIx, split_lines};
+use ogv_core::api::UNDER_WAY_MS;
+use ogv_core::{Conflict, Contender, EditId, FileView, split_lines};
 use rustc_hash::FxHashSet;
 
-use crate::counting::merged_file::counted;
+use crate::Case;
 use crate::deciding::contest::{copied_lines, in_tree, lines_by, sides};
 use crate::deciding::held_versions::Version;
 use crate::moves::changed_texts::{changed, changed_texts};
 use crate::moves::in_decision::{ByText, shown, text};
-use crate::predict::items;
 use crate::text::line::{Line, ids_within, is_worded, lines_of};
 use crate::text::line_set::LineSet;
-use crate::text::sieve::Sieve;
-use crate::{Case, Draft};
 
-/// An edit may reach a reader so much later than one with a later stamp.
-pub const UNDER_WAY_MS: u64 = 1000;
-/// So many of a file's other edits are traced for one rival, the nearest in time.
-pub const SERIES: usize = 16;
+/// So many of a file's other edits are traced on a mere suspicion.
+const SERIES: usize = 16;
 
-fn held(conflict: &Conflict) -> impl Iterator<Item = &Contender> {
+pub(crate) fn held(conflict: &Conflict) -> impl Iterator<Item = &Contender> {
     conflict.contenders.iter().filter(|each| !each.in_tree)
 }
 
@@ -39,7 +35,8 @@ pub fn later_writers(view: &FileView, conflict: &Conflict) -> BTreeSet<EditId> {
         BTreeSet::from_iter(held(conflict).flat_map(sides).map(|side| (side.at.start, side.at.end)));
     let place = |line: u32| line.saturating_sub(view.first_line);
     let lines = stretches.into_iter().flat_map(|(start, end)| ids_within(view, place(start)..place(end)));
-    lines.filter(|id| !shown.contains(id)).map(|id| id.0).chain(later_movers(view, conflict)).collect()
+    let writers = lines.filter(|id| !shown.contains(id) && id.0 != view.file.0).map(|id| id.0);
+    writers.chain(later_movers(view, conflict)).collect()
 }
 
 fn later_movers(view: &FileView, conflict: &Conflict) -> BTreeSet<EditId> {
@@ -55,55 +52,10 @@ fn later_movers(view: &FileView, conflict: &Conflict) -> BTreeSet<EditId> {
     others.filter_map(|line| Some(line.id()?.0)).filter(|writer| *writer != view.file.0).collect()
 }
 
-/// The texts of held sides that have left the file although no rival has taken them out for good, and those who may have
-/// taken them to another file.
-#[derive(Default)]
-pub struct Departed {
-    texts: FxHashSet<Vec<u8>>,
-    pub suspects: BTreeSet<EditId>,
-}
-
-impl Departed {
-    pub fn of(case: &Case) -> Self {
-        let mut found = Self::default();
-        case.files().for_each(|(view, conflict)| found.add(view, conflict));
-        found
-    }
-
-    fn add(&mut self, view: &FileView, conflict: &Conflict) {
-        let rivals = Vec::from_iter(in_tree(conflict));
-        let (own, theirs) = (shown(view, &Vec::from_iter(held(conflict))), shown(view, &rivals));
-        let [side, their_base, their_side] = [&own[1], &theirs[0], &theirs[1]].map(|it| ByText::of(it));
-        let is_due = |line: &&Line| side.has(line) && (their_side.has(line) || !their_base.has(line));
-        let read = own[0].iter().filter(|line| is_worded(&line.text));
-        let mut texts = FxHashSet::from_iter(read.filter(is_due).map(|line| counted(&line.text)));
-        if texts.is_empty() {
-            return;
-        }
-        let sieve = Sieve::of(texts.iter().copied());
-        let file = split_lines(&view.lines.text).map(counted).filter(|text| sieve.may_have(text));
-        file.for_each(|text| _ = texts.remove(text));
-        let since = rivals.iter().map(|it| view.source(it.source).stamp).min();
-        if let Some(since) = since.filter(|_| !texts.is_empty()) {
-            let places = conflict.contenders.iter().flat_map(sides).map(|side| side.at.clone());
-            self.suspects.extend(edits_since(view, since, places));
-            self.texts.extend(texts.into_iter().map(<[u8]>::to_vec));
-        }
-    }
-
-    pub fn is_written_by(&self, edit: &Edit) -> bool {
-        let has_one = |text: &[u8]| split_lines(text).any(|it| self.texts.contains(counted(it)));
-        edit.pieces().any(|it| matches!(it, Piece::Text(text) if has_one(text)))
-    }
-}
-
-/// Some of the edits from a stamp on that a view names: those that made gaps in these places, and then the earliest.
-pub fn edits_since(view: &FileView, since: u64, places: impl Iterator<Item = Range<u32>>) -> Vec<EditId> {
-    let makers = Vec::from_iter(items(&view.gaps).map(|(maker, _)| view.source(maker).edit));
-    let near = places.flat_map(|at| makers.get(at.start as usize..=at.end as usize).unwrap_or_default());
-    let near = BTreeSet::from_iter(near);
+/// The earliest of the edits from a stamp on that a view names.
+pub fn edits_since(view: &FileView, since: u64) -> Vec<EditId> {
     let mut later = Vec::from_iter(view.sources.iter().skip(1).filter(|it| it.stamp + UNDER_WAY_MS >= since));
-    later.sort_by_key(|it| (!near.contains(&it.edit), it.stamp < since, it.stamp));
+    later.sort_by_key(|it| (it.stamp < since, it.stamp));
     later.into_iter().take(SERIES).map(|it| it.edit).collect()
 }
 
@@ -147,41 +99,18 @@ fn movers_of_copies(view: &FileView, conflict: &Conflict) -> Vec<EditId> {
     let mut lines = Vec::from_iter(held(conflict).flat_map(|it| lines_by(view, it)));
     lines.retain(|line| is_worded(&line.text) && line.id().is_some_and(|id| copies.contains(&id)));
     let (copies, stamp) = (ByText::of(&lines), |line: &Line| line.origin.map(|it| it.0.stamp));
-    // A side that has been widened may bring that one back too.
-    let mut file = lines_of(view, &view.lines);
-    file.extend(held(conflict).flat_map(sides).flat_map(|side| lines_of(view, &side.base)));
-    file.retain(|line| !copies.has_this(line) && copies.like(line).any(|it| stamp(it) <= stamp(line)));
-    file.iter().filter_map(|line| Some(line.id()?.0)).collect()
-}
-
-/// The edits that have only removed lines in some place: they made a gap, and neither line beside it.
-fn cutters(view: &FileView) -> BTreeSet<SourceIx> {
-    let (mut below, mut above) = (items(&view.lines.origins).map(|it| it.0), None);
-    let is_bare = |maker: &SourceIx| {
-        let next = below.next();
-        std::mem::replace(&mut above, next) != Some(*maker) && next != Some(*maker)
-    };
-    items(&view.gaps).map(|it| it.0).filter(is_bare).collect()
-}
-
-/// For each rival that writes lines, the edits that may have cut what it has pasted: its author's other ones that have
-/// left a mark on the file, and anyone's that have only removed lines somewhere.
-pub fn cutters_for_rivals<'a>(
-    draft: &Draft,
-    view: &'a FileView,
-    conflict: &Conflict,
-) -> Vec<(&'a Source, Vec<&'a Source>)> {
-    let makers = std::cell::LazyCell::new(|| BTreeSet::from_iter(view.gaps.iter().map(|run| run.edit)));
-    let cutters = std::cell::LazyCell::new(|| cutters(view));
-    let writes = |rival: &&Contender| sides(rival).iter().flat_map(|it| &it.own).any(|it| !it.is_empty());
-    let with_others = |rival: &Contender| {
-        let own = view.source(rival.source);
-        let is_its_authors = |it: &Source| it.vouched == own.vouched && draft.have_one_author(it, own);
-        let others = makers
-            .iter()
-            .filter(|&&it| it != 0 && (cutters.contains(&it) || is_its_authors(view.source(it))));
-        let others = others.map(|&it| view.source(it)).filter(|it| it.edit.op != own.edit.op);
-        Some((own, Vec::from_iter(others))).filter(|it| !it.1.is_empty())
-    };
-    in_tree(conflict).filter(|it| it.settles.is_empty()).filter(writes).filter_map(with_others).collect()
+    let writer = |line: &Line| line.id().map(|id| id.0);
+    // A side that has been widened may bring that one back too, and so may another lost decision.
+    let mut others = lines_of(view, &view.lines);
+    others.extend(held(conflict).flat_map(sides).flat_map(|side| lines_of(view, &side.base)));
+    others.retain(|line| copies.has(line) && !copies.has_this(line));
+    others
+        .extend(lines.iter().filter(|line| copies.like(line).any(|it| writer(it) != writer(line))).cloned());
+    let is_later = |line: &Line| copies.like(line).any(|it| stamp(it) <= stamp(line));
+    let writers =
+        others.iter().filter_map(|line| Some((Reverse(stamp(line)), writer(line)?, is_later(line))));
+    let writers = BTreeSet::from_iter(writers.filter(|it| it.1 != view.file.0));
+    // A mover's clock may be behind the first writer's.
+    let (later, earlier): (Vec<_>, Vec<_>) = writers.into_iter().partition(|it| it.2);
+    later.iter().chain(earlier.iter().take(SERIES)).map(|it| it.1).collect()
 }

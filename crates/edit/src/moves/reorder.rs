@@ -40,10 +40,12 @@ pub(crate) fn other_halves<'a>(
     let ([added, removed], texts) = (changed_texts(&replaced), LazyCell::new(|| Texts::of(file.iter())));
     let (signs, [all_arrived, all_left]) =
         (LazyCell::new(|| signs_of(rewrite, &[rival])), changed_texts(&others));
-    let shows_a_move = |here: &Texts, everywhere: &Texts, contested: &Texts| {
+    let shows_a_move = |here: &Texts, everywhere: &Texts, [contested, opposite]: [&Texts; 2]| {
         let is_all = here.covers(contested);
         here.worded().any(|text| match signs.get(text) {
             None | Some(Sign::Reset) => false,
+            // Both ends of that move are among the replaced stretches, so this is another line.
+            _ if contested.count(text) <= opposite.count(text) => false,
             _ if texts.count(text) == 1 => true,
             // Nothing tells which of several is the other end.
             _ if everywhere.count(text) > contested.count(text) => false,
@@ -54,7 +56,8 @@ pub(crate) fn other_halves<'a>(
         let [arrived, left] = changed_texts([*side]);
         removed.covers(&arrived)
             && added.covers(&left)
-            && (shows_a_move(&arrived, &all_arrived, &removed) || shows_a_move(&left, &all_left, &added))
+            && (shows_a_move(&arrived, &all_arrived, [&removed, &added])
+                || shows_a_move(&left, &all_left, [&added, &removed]))
             && !kept.iter().any(|it| it.touches(side))
     };
     others.iter().filter(is_half).map(|side| Ok(taken_back(side, rewrite.now(&side.at)?))).collect()

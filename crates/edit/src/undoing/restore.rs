@@ -213,7 +213,7 @@ pub(crate) fn restore(request: Request) -> Restored {
     let mut placed = work.in_order();
     work.put_around(&mut placed, &typed_back);
     work.spare_stranded(&whenever);
-    let lookalikes = work.count(&whenever).lookalikes(&view.last_entry.path);
+    let lookalikes = work.count(&whenever, &fresh).lookalikes(&view.last_entry.path);
     let usual = if trace.gone.iter().any(|gone| gone.is_crlf) { &b"\r\n"[..] } else { b"\n" };
     let are_void = FxHashSet::from_iter(after.void.iter().map(|it| std::ptr::from_ref::<Net>(it.hunk)));
     let lifted = before.void.iter().filter(|it| !are_void.contains(&std::ptr::from_ref(it.hunk)));
@@ -479,12 +479,15 @@ impl<'a, 'l, 'g> Restoring<'a, 'l, 'g> {
     }
 
     /// The texts of the result, beside those of the undone lines that others had taken out already.
-    fn count(&self, voids: &Voids) -> Count<'_> {
+    fn count(&self, voids: &Voids, fresh: &[Void]) -> Count<'_> {
         let (Request { view, targets, .. }, mut count) = (self.request, Count::default());
         let returning = FxHashSet::from_iter(self.coming.iter().filter_map(|&at| self.ghosts[at].0.id()));
+        // A decision that takes a move back gives the line's first writer its place again.
+        let revived =
+            FxHashSet::from_iter(fresh.iter().filter(|it| it.step.is_decision()).flat_map(|it| &it.hunk.new));
         let is_taken = |id: &LineId, by: SourceIx| {
             let remover = view.source(by).edit.op;
-            voids.undone_at(id.0.op).is_some()
+            (voids.undone_at(id.0.op).is_some() || revived.contains(id))
                 && voids.undone_at(remover).is_none()
                 && !voids.is_undo(remover)
         };

@@ -40,6 +40,7 @@ impl Query {
                 Ok(Response { token, reply: Reply::Answer(Answer::Files(answers)) })
             }
             api::Query::Dossier(inquiry) => boxed(|| self.dossier(live, request, inquiry)).await,
+            api::Query::Removers(sought) => boxed(|| self.removers(&request.token, sought)).await,
             api::Query::Notices(subscription) => {
                 drop(live);
                 boxed(|| self.notices(subscription)).await
@@ -58,7 +59,9 @@ impl Query {
         let snapshot = live.snapshot(&request.token, request.exact).await?;
         let token = Token::clone(&snapshot.token);
         let answer = match query {
-            Files { .. } | Dossier(_) | Notices(_) => unreachable!("those choose their own cuts"),
+            Files { .. } | Dossier(_) | Removers(_) | Notices(_) => {
+                unreachable!("those choose their own cuts")
+            }
             Sites { paths, limit } => Answer::Sites(self.sites(&live, paths, limit, snapshot).await?),
             Conflicts { filter, after, limit } => {
                 let mut page = self.open_conflicts(filter, after, limit, (&snapshot, request.exact)).await?;

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ogv_core::api::{FILES_PER_READ, FileAnswer, Reading, Request, Target};
+use ogv_core::api::{
+    Answer, FILES_PER_READ, FileAnswer, Reading, Removals, Reply, Request, Response, Target,
+};
 use ogv_core::{Code, Result, Shard, ShardSet, Token, Wanted, codec, fail, limits};
 use ogv_net::HEDGE_DELAY;
 use ogv_view::{Effort, Snapshot, View};
@@ -245,6 +247,21 @@ impl Query {
             Ok((read_on(view, &readings, at.as_ref(), Effort::Full, &mut answers)?.0, answers))
         };
         live.slowly(read).await
+    }
+
+    pub async fn removers(&self, token: &Token, sought: &Removals) -> Result<Response> {
+        let live = self.views.serving(Shard::of_file(sought.file))?;
+        self.begin_reading(&live, token, false).await?;
+        let found = match live.watch(live.view.removers(sought, Effort::Quick))? {
+            Some(found) => found,
+            None => {
+                let _turns = self.turns_for(&live, &Target::File(sought.file), &Wanted::default()).await?;
+                let sought = sought.clone();
+                let found = live.slowly(move |view| view.removers(&sought, Effort::Full)).await?;
+                found.expect("only a quick look gives up")
+            }
+        };
+        Ok(Response { token: token.clone(), reply: Reply::Answer(Answer::Removers(found)) })
     }
 
     /// The view that has the content of `target`, once it has reached the request's token.

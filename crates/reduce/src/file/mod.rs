@@ -14,6 +14,7 @@ mod outlines;
 mod overruled;
 pub(crate) mod reader;
 mod related;
+mod removals;
 mod seen;
 mod settling;
 mod sides;
@@ -34,6 +35,7 @@ use conflicts::Found;
 pub use imaged::{ImageState, Names};
 pub use listing::{Clash, Hindering};
 use reader::{Reader, Sources};
+pub use removals::{Pages, Removed};
 pub use settling::Settlement;
 
 #[derive(Clone, Copy)]

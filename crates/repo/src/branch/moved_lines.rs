@@ -44,8 +44,7 @@ impl Snapshot {
         let sought = Sought { contest, writers: &writers, is_wide: !rest.is_empty() };
         // A line that one of them has moved may have been moved on from there.
         if let Some(since) = self.trace_moves(sought, rivals.clone(), draft).await? {
-            let later =
-                contest.file.view.iter().flat_map(|view| edits_since(view, since, std::iter::empty()));
+            let later = contest.file.view.iter().flat_map(|view| edits_since(view, since));
             self.trace_moves(
                 sought,
                 later.map(|it| it.op).filter(|it| !rivals.contains(it)).collect(),

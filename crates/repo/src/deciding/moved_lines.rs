@@ -4,14 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::slice::from_ref;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use ogv_core::api::Target;
 use ogv_core::{
     Contender, Edit, EditId, Exchanged, OpId, Result, Signed, Wanted, WantedConflicts, split_lines,
 };
-use ogv_edit::{
-    Decision, Departed, Draft, SCAFFOLD_LABEL, SERIES, Step, UNDER_WAY_MS, cutters_for_rivals, later_writers,
-    movers_to_trace,
-};
+use ogv_edit::{Decision, Draft, Elsewhere, SCAFFOLD_LABEL, Step, later_writers, movers_to_trace};
 
 use crate::Snapshot;
 use crate::deciding::decide::contenders;
@@ -19,6 +17,8 @@ use crate::deciding::reading::Reading;
 use crate::history::trace::{TracedHunk, Tracer};
 use crate::landing::operations::parts_of;
 use crate::undoing::undone_paths::deletes;
+
+const FILES_AT_ONCE: usize = 32;
 
 /// Some edits that may have the two ends of a move.
 type Work<'a> = BTreeMap<EditId, &'a Edit>;
@@ -40,23 +40,20 @@ impl Snapshot {
         let later = case.files().filter(|_| keeps).flat_map(|(view, it)| later_writers(view, it));
         let later = BTreeSet::from_iter(later);
         let writers = &later | &movers_to_trace(&case, keeps);
-        let series = match kept {
-            Some((kept, _)) => self.unseen_series(draft, reading, kept.edit.op).await?,
-            None => Vec::new(),
-        };
-        let departed = Departed::of(&case);
-        let ops = writers.iter().chain(&departed.suspects).chain(series.iter().flatten()).map(|it| it.op);
+        let doubts = Elsewhere::of(&case, kept.map(|it| it.0.edit.op));
+        let (series, takers) = self.cutters(draft, reading, &doubts).await?;
+        let is_taken_to = |edit: &Edit| doubts.iter().any(|it| it.is_taken_to(edit));
+        let ops = writers.iter().chain(series.iter().flatten()).map(|it| it.op).chain(takers.iter().copied());
         let operations = self.operations_for(reading, ops.collect()).await?;
         let edit_of = |id: &EditId| Some((*id, operations[&id.op].op.edits().get(id.index as usize)?));
         let mut changes = BTreeMap::new();
         let ops = BTreeSet::from_iter(writers.iter().map(|it| it.op));
         let may_have_one = |signed: &Signed| {
-            let is_in_parts = signed.op.claim().is_none() || !parts_of(signed).is_empty();
-            signed.op.is_claimed()
-                && (is_in_parts || signed.op.edits().iter().any(|it| departed.is_written_by(it)))
+            signed.op.claim().is_none()
+                || !parts_of(signed).is_empty()
+                || signed.op.edits().iter().any(is_taken_to)
         };
-        let suspects = departed.suspects.iter().map(|it| it.op).filter(|op| may_have_one(&operations[op]));
-        for op in &ops | &suspects.collect() {
+        for op in &ops | &takers.into_iter().filter(|op| may_have_one(&operations[op])).collect() {
             let change = match operations[&op].clone() {
                 signed if signed.op.is_claimed() => self.change_with(signed).await?.operations,
                 signed => vec![signed],
@@ -64,8 +61,8 @@ impl Snapshot {
             changes.insert(op, change);
         }
         let changes = changes.iter().map(|(op, change)| (*op, work_of(change)));
-        let changes = changes
-            .filter(|(op, work)| ops.contains(op) || work.values().any(|it| departed.is_written_by(it)));
+        let changes =
+            changes.filter(|(op, work)| ops.contains(op) || work.values().any(|it| is_taken_to(it)));
         let changes = BTreeMap::from_iter(changes.filter(|(_, work)| may_move(work)));
         let series = Vec::from_iter(series.iter().map(|it| Work::from_iter(it.iter().filter_map(edit_of))));
         let inserting = Work::from_iter(later.iter().filter_map(edit_of).filter(|(_, edit)| inserts(edit)));
@@ -104,30 +101,33 @@ impl Snapshot {
         Ok(())
     }
 
-    /// Each rival with the edits that may have cut its lines and that the author of `kept` may not have seen, if it has such.
-    async fn unseen_series(&self, draft: &Draft, reading: &Reading, kept: OpId) -> Result<Vec<Vec<EditId>>> {
-        let mut series = Vec::new();
-        for (view, conflict) in reading.case().files() {
-            let all = cutters_for_rivals(draft, view, conflict);
-            if all.is_empty() {
-                continue;
-            }
-            let held = self.operations_for(reading, [kept].into()).await?;
-            let own = numbered(&held[&kept]).filter(|(id, edit)| edit.file(*id) == view.file);
-            let read = own.flat_map(|(_, edit)| {
-                edit.terms().after.iter().copied().chain(edit.spends().map(|it| it.edit))
-            });
-            let read = BTreeSet::from_iter(read);
-            let known = view.sources.iter().filter(|it| read.contains(&it.edit));
-            let last = known.map(|it| it.stamp).max().unwrap_or_default();
-            for (rival, mut others) in all {
-                others.retain(|it| !read.contains(&it.edit) && it.stamp + UNDER_WAY_MS >= last);
-                others.sort_by_key(|it| (!draft.have_one_author(it, rival), it.stamp.abs_diff(rival.stamp)));
-                let near = others.iter().take(SERIES).chain([&rival]).map(|it| it.edit);
-                series.extend((!others.is_empty()).then(|| near.collect()));
+    /// Asks the files' nodes. Gives the [series](Elsewhere::series) and the [takers](Elsewhere::takers) of all.
+    async fn cutters(
+        &self,
+        draft: &mut Draft,
+        reading: &Reading,
+        doubts: &[Elsewhere<'_>],
+    ) -> Result<(Vec<BTreeSet<EditId>>, BTreeSet<OpId>)> {
+        let mut operations = BTreeMap::new();
+        while let lacking = BTreeSet::from_iter(doubts.iter().flat_map(|it| it.lacking(&operations)))
+            && !lacking.is_empty()
+        {
+            operations.extend(self.operations_for(reading, lacking).await?);
+        }
+        let asked = Vec::from_iter(doubts.iter().filter_map(|it| Some((it, it.question(&operations)?))));
+        let (mut series, mut takers) = (Vec::new(), BTreeSet::new());
+        for some in asked.chunks(FILES_AT_ONCE) {
+            let answers =
+                try_join_all(Vec::from_iter(some.iter().map(|it| self.removers(it.1.clone())))).await?;
+            for ((doubt, question), removers) in some.iter().zip(answers) {
+                series.extend(doubt.series(&removers.edits));
+                takers.extend(doubt.takers(&removers.edits));
+                if removers.is_partial {
+                    draft.findings.unsearched.insert(question.file);
+                }
             }
         }
-        Ok(series)
+        Ok((series, takers))
     }
 
     /// The scaffold that a kept edit of Git's is built on, if it has one.

@@ -8,6 +8,7 @@ mod keys;
 mod log;
 mod outline;
 mod query;
+mod removers;
 mod search;
 
 use std::collections::BTreeMap;
@@ -22,6 +23,7 @@ pub use keys::*;
 pub use log::*;
 pub use outline::*;
 pub use query::*;
+pub use removers::*;
 pub use search::*;
 use serde::{Deserialize, Serialize};
 

@@ -60,6 +60,8 @@ pub enum Query {
     Branches { filter: BranchFilter, after: Option<String>, limit: u32 },
     /// The rules that protect paths, oldest first.
     Rules,
+    /// It looks at the file as it is now, whatever the cut.
+    Removers(Removals),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,6 +83,7 @@ pub enum Answer {
     Branch(Vec<BranchFacts>),
     Branches(Page<OpenBranch>),
     Rules(Vec<Protection>),
+    Removers(Removers),
 }
 
 impl Query {
@@ -93,6 +96,7 @@ impl Query {
             }
             Query::Notices(subscription) => (Aim::Mailbox(subscription.home), Pace::Poll),
             Query::Dossier(inquiry) => (Aim::Shard(Shard::of_file(inquiry.file)), Pace::Sweep),
+            Query::Removers(sought) => (Aim::Shard(Shard::of_file(sought.file)), Pace::Quick),
             Query::Set(op) => (Aim::Shard(Shard::of_op(*op)), Pace::Quick),
             Query::FileLog { target, .. } => (target.aim(), Pace::Sweep),
             Query::Conflicts { .. } | Query::Log { .. } | Query::Changes { .. } => (Aim::Any, Pace::Sweep),

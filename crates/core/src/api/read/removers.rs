@@ -1,0 +1,42 @@
+//! Who has taken lines with some texts out of a file since a held edit's author read it.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{EditId, FileId, OpId};
+
+/// An edit may reach a reader so much later than one with a later stamp.
+pub const UNDER_WAY_MS: u64 = 1000;
+
+/// A later edit may have wiped out every mark of such a removal, so no view of the file shows it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Removals {
+    pub file: FileId,
+    /// Edits that the author had seen. The search starts [`UNDER_WAY_MS`] before the last of them.
+    pub read: Vec<EditId>,
+    /// The held edit's stamp. Its author cannot have read a line that was written later.
+    pub signed: u64,
+    /// For [`Remover::Telling`].
+    pub authors: Vec<OpId>,
+    /// Lines without their endings, each with the edits that count for it.
+    pub texts: Vec<(Bytes, Remover)>,
+}
+
+/// Which applied edits count, of those that have removed a line which has not come back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Remover {
+    /// Any, if the held edit's author may have read the line.
+    Any,
+    /// Of those, one that has put nothing in its place, or that is by one of the authors.
+    Telling,
+    /// A change to several files, whoever wrote the line.
+    Wide,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Removers {
+    /// A few for each text, by its place in the question.
+    pub edits: Vec<(u32, EditId)>,
+    /// The file has had so many edits since that only the first of those were searched.
+    pub is_partial: bool,
+}

@@ -1,0 +1,202 @@
+//! The texts of a conflict that another edit may have cut from somewhere in its file, and the question that finds that edit.
+//!
+//! A line that a keep takes out may have been pasted there, and one that it brings back may have gone to another file. The
+//! edit that cut it is no contender, and later ones may have left nothing of it. So the file's node is asked.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use ogv_core::api::{Removals, Remover, UNDER_WAY_MS};
+use ogv_core::{Conflict, Contender, Edit, EditId, FileView, OpId, Piece, Signed, Source, split_lines};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::counting::merged_file::counted;
+use crate::deciding::contest::{in_tree, sides};
+use crate::drafting::rewrite::Rewrite;
+use crate::moves::in_decision::{ByText, shown};
+use crate::moves::movers::held;
+use crate::text::line::{Line, is_worded};
+use crate::text::sieve::Sieve;
+use crate::{Case, held_again};
+
+/// What is in doubt in one file.
+pub struct Elsewhere<'a> {
+    view: &'a FileView,
+    /// The earliest held edit that the decision takes.
+    first: &'a Source,
+    rivals: Vec<&'a Contender>,
+    /// The rivals that have also changed other stretches, and so may have written over the place of a cut.
+    wide_rivals: Vec<EditId>,
+    /// Ascending, each with the writer of each of its lines that a keep would take out. One that has left the file has none.
+    texts: Vec<(Bytes, Vec<EditId>)>,
+}
+
+fn edit_in(operations: &BTreeMap<OpId, Signed>, id: EditId) -> Option<&Edit> {
+    operations.get(&id.op)?.op.edits().get(id.index as usize)
+}
+
+fn makers(edit: &Edit) -> impl Iterator<Item = EditId> {
+    edit.spends().map(|it| it.edit)
+}
+
+/// How often a file has each of some texts.
+fn counts<'t>(view: &FileView, texts: &[&'t [u8]]) -> FxHashMap<&'t [u8], usize> {
+    let mut counts = FxHashMap::from_iter(texts.iter().map(|it| (*it, 0)));
+    if !counts.is_empty() {
+        let sieve = Sieve::of(texts.iter().copied());
+        for text in split_lines(&view.lines.text).map(counted).filter(|text| sieve.may_have(text)) {
+            counts.get_mut(text).into_iter().for_each(|count| *count += 1);
+        }
+    }
+    counts
+}
+
+/// The edits of `kept`, or else all held ones, with those that they are built on or settle.
+fn taken<'a>(view: &FileView, conflict: &'a Conflict, kept: Option<OpId>) -> [Vec<&'a Contender>; 2] {
+    let own = Vec::from_iter(held(conflict).filter(|it| Some(view.source(it.source).edit.op) == kept));
+    let own = if own.is_empty() { held(conflict).collect() } else { own };
+    let mut open = BTreeMap::from_iter(held(conflict).chain(&conflict.behind).map(|it| (it.source, it)));
+    let (mut all, mut todo) = (Vec::new(), Vec::from_iter(own.iter().map(|it| it.source)));
+    while let Some(next) = todo.pop() {
+        if let Some(each) = open.remove(&next) {
+            todo.extend(each.builds_on.iter().copied().chain(each.settles.iter().map(|it| it.0)));
+            all.push(each);
+        }
+    }
+    [own, all]
+}
+
+impl<'a> Elsewhere<'a> {
+    /// For a decision that keeps the held operation `kept`, or else combines all.
+    pub fn of(case: &Case<'a>, kept: Option<OpId>) -> Vec<Self> {
+        case.files().filter_map(|(view, conflict)| Self::in_file(view, conflict, kept)).collect()
+    }
+
+    fn in_file(view: &'a FileView, conflict: &'a Conflict, kept: Option<OpId>) -> Option<Self> {
+        let ([own, all], rivals) = (taken(view, conflict, kept), Vec::from_iter(in_tree(conflict)));
+        let first = all.iter().map(|it| view.source(it.source)).min_by_key(|it| (it.stamp, it.edit))?;
+        let stretches = || own.iter().flat_map(|it| sides(it)).map(|side| &side.at);
+        let (ours, theirs, file) = (shown(view, &own), shown(view, &rivals), Rewrite::new(view));
+        let standing = Vec::from_iter(stretches().flat_map(|at| file.now(at).unwrap_or_default()).cloned());
+        let [base, side, their_base, their_side, now] =
+            [&ours[0], &ours[1], &theirs[0], &theirs[1], &standing].map(|it| ByText::of(it));
+        // A rival that has taken it out for good explains why it is gone.
+        let is_due = |line: &&Line| {
+            side.has(line) && !now.has(line) && (their_side.has(line) || !their_base.has(line))
+        };
+        let due = Vec::from_iter(
+            ours[0].iter().filter(is_due).map(|it| counted(&it.text)).filter(|it| is_worded(it)),
+        );
+        let gone = counts(view, &due).into_iter().filter(|it| it.1 == 0);
+        let mut texts = BTreeMap::from_iter(gone.map(|(text, _)| (text, Vec::new())));
+        for line in standing
+            .iter()
+            .filter(|it| kept.is_some() && is_worded(&it.text) && !base.has(it) && !side.has(it))
+        {
+            texts.entry(counted(&line.text)).or_default().extend(line.id().map(|id| id.0));
+        }
+        let texts =
+            Vec::from_iter(texts.into_iter().map(|(text, writers)| (Bytes::copy_from_slice(text), writers)));
+        let is_wide = |rival: &&&Contender| {
+            sides(rival).iter().any(|it| stretches().all(|at| it.at.end < at.start || at.end < it.at.start))
+        };
+        let wide_rivals = rivals.iter().filter(is_wide).map(|it| view.source(it.source).edit).collect();
+        let found = Self { view, first, rivals, wide_rivals, texts };
+        let has_others =
+            found.has_departed() || !found.wide_rivals.is_empty() || found.others().next().is_some();
+        (has_others && !found.texts.is_empty()).then_some(found)
+    }
+
+    fn has_departed(&self) -> bool {
+        self.texts.iter().any(|it| it.1.is_empty())
+    }
+
+    /// The edits besides the rivals that have left a mark on the file.
+    fn others(&self) -> impl Iterator<Item = &'a Source> {
+        let (view, conflicts) = (self.view, self.view.conflicts.iter());
+        let parties = conflicts.flat_map(|it| it.contenders.iter().chain(&it.behind)).map(|it| it.source);
+        let parties = FxHashSet::from_iter(parties.chain([0]));
+        let bases = self.rivals.iter().flat_map(|it| sides(it)).flat_map(|it| &it.base.origins);
+        view.gaps
+            .iter()
+            .chain(bases)
+            .filter(move |it| !parties.contains(&it.edit))
+            .map(|it| view.source(it.edit))
+    }
+
+    /// The edit that [`Self::first`] stands for, as far as these operations tell. An undo's copy is signed anew.
+    fn original(&self, operations: &BTreeMap<OpId, Signed>) -> EditId {
+        let earlier = |id: &EditId| held_again(edit_in(operations, *id)?);
+        std::iter::successors(Some(self.first.edit), earlier).last().unwrap_or(self.first.edit)
+    }
+
+    /// The operations that its [question](Self::question) needs besides these.
+    pub fn lacking(&self, operations: &BTreeMap<OpId, Signed>) -> Vec<OpId> {
+        let all = self.wide_rivals.iter().copied().chain([self.original(operations)]).map(|it| it.op);
+        all.filter(|op| !operations.contains_key(op)).collect()
+    }
+
+    /// None, if the rivals' edits are the only ones that the held edit's author had not seen.
+    pub fn question(&self, operations: &BTreeMap<OpId, Signed>) -> Option<Removals> {
+        let original = self.original(operations);
+        let held = edit_in(operations, original)?;
+        let read = match &held.terms().after[..] {
+            [] => Vec::from_iter(BTreeSet::from_iter(makers(held))),
+            after => after.to_vec(),
+        };
+        let seen = BTreeSet::from_iter(read.iter().copied().chain(makers(held)));
+        let sources = || self.view.sources.iter();
+        let last =
+            sources().filter(|it| seen.contains(&it.edit)).map(|it| it.stamp).max().unwrap_or_default();
+        let is_unseen = |it: &Source| it.stamp + UNDER_WAY_MS >= last && !seen.contains(&it.edit);
+        let mut under = BTreeSet::from_iter(
+            self.wide_rivals.iter().filter_map(|it| edit_in(operations, *it)).flat_map(makers),
+        );
+        under.retain(|it| !seen.contains(it) && *it != self.view.file.0);
+        sources().filter(|it| !is_unseen(it)).for_each(|it| _ = under.remove(&it.edit));
+        if !self.has_departed() && under.is_empty() && !self.others().any(is_unseen) {
+            return None;
+        }
+        let counts = counts(self.view, &Vec::from_iter(self.texts.iter().map(|it| &it.0[..])));
+        let kind = |text: &[u8], going: usize| match going {
+            0 => Remover::Wide,
+            // Equal lines come and go all the time in a file that has several.
+            _ if going < counts[text] => Remover::Telling,
+            _ => Remover::Any,
+        };
+        Some(Removals {
+            file: self.view.file,
+            read,
+            signed: operations[&original.op].op.stamp,
+            authors: self.rivals.iter().map(|it| self.view.source(it.source).author).collect(),
+            texts: self.texts.iter().map(|(text, going)| (text.clone(), kind(text, going.len()))).collect(),
+        })
+    }
+
+    /// By the answer: each writer whose line a keep would take out, together with those who may have cut that line.
+    pub fn series(&self, removers: &[(u32, EditId)]) -> Vec<BTreeSet<EditId>> {
+        let mut series = BTreeMap::<EditId, BTreeSet<EditId>>::new();
+        for (number, remover) in removers {
+            let writers = self.texts.get(*number as usize).into_iter().flat_map(|it| &it.1);
+            for writer in writers.filter(|it| it.op != remover.op) {
+                series.entry(*writer).or_default().extend([*writer, *remover]);
+            }
+        }
+        series.into_values().collect()
+    }
+
+    /// By the answer: the changes that may have taken a line of a held side to another file.
+    pub fn takers(&self, removers: &[(u32, EditId)]) -> Vec<OpId> {
+        let is_gone = |number: u32| self.texts.get(number as usize).is_some_and(|it| it.1.is_empty());
+        removers.iter().filter(|it| is_gone(it.0)).map(|it| it.1.op).collect()
+    }
+
+    /// Whether an edit writes the text of such a line.
+    pub fn is_taken_to(&self, edit: &Edit) -> bool {
+        let is_gone = |line: &[u8]| {
+            let found = self.texts.binary_search_by(|it| it.0[..].cmp(counted(line)));
+            found.is_ok_and(|at| self.texts[at].1.is_empty())
+        };
+        edit.pieces().any(|it| matches!(it, Piece::Text(text) if split_lines(text).any(is_gone)))
+    }
+}

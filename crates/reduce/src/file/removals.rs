@@ -1,0 +1,194 @@
+//! Finds the edits that have removed lines with some texts, for [`Query::Removers`](ogv_core::api::Query::Removers).
+//!
+//! A busy file has thousands of edits within a conflict's life, and its deciders all ask about the same ones. So the
+//! hashes of what each page of edits removes may be kept. The search goes by the order of arrival, so two replicas can
+//! differ in whether they name an edit that the held author had seen.
+
+use alloc::{sync::Arc, vec::Vec};
+use core::hash::BuildHasher;
+use core::ops::Range;
+
+use ogv_core::api::{Removals, Remover, Removers, UNDER_WAY_MS};
+use ogv_core::{EditId, OpId, Result, Span};
+
+use super::FileState;
+use super::reader::Reader;
+use crate::track::Lookup;
+use crate::track::record::{Ref, Standing};
+use crate::{Map, Set};
+
+const PAGE: Ref = 32;
+/// A search goes through so many edits, and reads so many of those that are on no page which was kept.
+const MOST_EDITS: Ref = 1 << 16;
+const MOST_READ: usize = 1024;
+/// A quick one gives up sooner.
+const QUICK_EDITS: Ref = 1 << 13;
+const QUICK_LINES: usize = 1024;
+/// Going back from an edit, it stops after so many in a row that are too old.
+const OLDER: usize = 4;
+/// It names so many edits for one text, the latest.
+const EACH: usize = 16;
+
+/// What some edits in a row remove, whatever has become of them.
+pub struct Removed(Vec<Line>);
+
+#[derive(Clone, Copy)]
+struct Line {
+    hash: u32,
+    by: Ref,
+    origin: (Ref, u32),
+    /// Its hunk adds no line.
+    is_bare: bool,
+    is_claimed: bool,
+    /// The start of its remover's grant.
+    author: u16,
+}
+
+impl Removed {
+    pub fn weight(&self) -> usize {
+        size_of_val(&self.0[..])
+    }
+}
+
+/// Keeps full pages, each by its last edit and that one's number.
+pub trait Pages {
+    fn get(&self, last: (EditId, u32)) -> Option<Arc<Removed>>;
+    fn keep(&self, last: (EditId, u32), page: Arc<Removed>);
+}
+
+/// Keeps none.
+impl Pages for () {
+    fn get(&self, _: (EditId, u32)) -> Option<Arc<Removed>> {
+        None
+    }
+
+    fn keep(&self, _: (EditId, u32), _: Arc<Removed>) {}
+}
+
+fn hash(line: &[u8]) -> u32 {
+    let text = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line).trim_ascii_end();
+    rustc_hash::FxBuildHasher.hash_one(text) as u32
+}
+
+fn start_of(author: OpId) -> u16 {
+    u16::from_le_bytes([author.0[0], author.0[1]])
+}
+
+impl FileState<'_> {
+    /// `None` if it `is_quick` and would take long.
+    pub fn removers(&self, sought: &Removals, pages: &dyn Pages, is_quick: bool) -> Result<Option<Removers>> {
+        let (mut reader, count) =
+            (Reader::new(self.content, self.content_archive), self.content.records.count());
+        let (first, last_read) = reader.since(&sought.read)?;
+        if is_quick && count - first > QUICK_EDITS {
+            return Ok(None);
+        }
+        let texts =
+            sought.texts.iter().zip(0..).map(|((text, kind), at)| (hash(text), (at, *kind, Vec::new())));
+        let (mut texts, authors) =
+            (Map::from_iter(texts), Set::from_iter(sought.authors.iter().copied().map(start_of)));
+        let (mut next, mut read, mut room) = (first, 0, if is_quick { QUICK_LINES } else { usize::MAX });
+        while next < count && next - first < MOST_EDITS {
+            let edits = next..count.min((next / PAGE + 1) * PAGE);
+            let (end, is_full) = (edits.end, edits.len() == PAGE as usize);
+            let key = if is_full { Some((reader.header(end - 1)?.source.edit, end)) } else { None };
+            let page = match key.and_then(|key| pages.get(key)) {
+                Some(kept) => kept,
+                None if read >= MOST_READ => break,
+                None => {
+                    read += edits.len();
+                    let Some(page) = reader.removed(edits, &mut room)?.map(Arc::new) else { return Ok(None) };
+                    key.into_iter().for_each(|key| pages.keep(key, page.clone()));
+                    page
+                }
+            };
+            for line in &page.0 {
+                let Some((_, kind, found)) = texts.get_mut(&line.hash) else { continue };
+                let counts = match kind {
+                    Remover::Any => true,
+                    Remover::Telling => line.is_bare || authors.contains(&line.author),
+                    Remover::Wide => line.is_claimed,
+                };
+                found.extend(counts.then_some(*line));
+            }
+            next = end;
+        }
+        let mut answer = Removers { edits: Vec::new(), is_partial: next < count };
+        for (at, kind, found) in texts.into_values() {
+            let mut edits = Vec::new();
+            for Line { by, origin, .. } in found.into_iter().rev().take(4 * EACH) {
+                let remover = reader.record(by)?;
+                if edits.len() < EACH
+                    && remover.applied()
+                    && !sought.read.contains(&remover.id())
+                    && !edits.contains(&remover.id())
+                    && (kind == Remover::Wide
+                        || origin.0 <= last_read
+                        || reader.written_at(origin)? <= sought.signed)
+                    && !reader.stands(origin)
+                {
+                    edits.push(remover.id());
+                }
+            }
+            answer.edits.extend(edits.into_iter().map(|edit| (at, edit)));
+        }
+        answer.edits.sort_unstable();
+        Ok(Some(answer))
+    }
+}
+
+impl Reader<'_> {
+    /// The first edit that may not have reached one who has `read` some, and the last of those.
+    fn since(&mut self, read: &[EditId]) -> Result<(Ref, Ref)> {
+        let mut last = 0;
+        for &edit in read {
+            last = last.max(self.track.records.find(edit, self.archive)?.unwrap_or(0));
+        }
+        let (since, mut first) = (self.header(last)?.source.stamp.saturating_sub(UNDER_WAY_MS), last + 1);
+        for edit in (1..last).rev().take(MOST_READ / 2) {
+            if self.track.records.header(edit, self.archive)?.source.stamp >= since {
+                first = edit;
+            } else if (first - edit) as usize > OLDER {
+                break;
+            }
+        }
+        Ok((first, last))
+    }
+
+    /// `None` if they spend more gaps than there is `room` for.
+    fn removed(&mut self, edits: Range<Ref>, room: &mut usize) -> Result<Option<Removed>> {
+        let mut lines = Vec::new();
+        for by in edits {
+            let record = self.record(by)?;
+            let gaps = record.shape.spends.iter().map(|it| it.count as usize).sum();
+            let Some(rest) = room.checked_sub(gaps) else { return Ok(None) };
+            *room = rest;
+            let (is_claimed, author) = (record.is_claimed(), start_of(record.header.source.author));
+            let copies = record.shape.pieces.iter().map(|it| it.1).filter(|it| it.edit != by);
+            let copies = Set::from_iter(
+                copies.flat_map(|it| (it.start..it.start + it.count).map(move |at| (it.edit, at))),
+            );
+            for hunk in record.shape.hunks.iter().filter(|_| record.standing != Standing::Rewound) {
+                for origin in self.removed_by(&record, hunk)?.into_iter().map(|it| it.origin) {
+                    if !copies.contains(&origin) {
+                        let hash = hash(self.text(Span { edit: origin.0, start: origin.1, count: 1 })?);
+                        lines.push(Line { hash, by, origin, is_bare: hunk.lines == 0, is_claimed, author });
+                    }
+                }
+            }
+        }
+        Ok(Some(Removed(lines)))
+    }
+
+    fn stands(&self, (edit, number): (Ref, u32)) -> bool {
+        let mut runs = self.track.line_runs().map(|run| run.lines());
+        runs.any(|it| it.edit == edit && (it.start..it.start + it.count).contains(&number))
+    }
+
+    /// The stamp of a line's first writer.
+    fn written_at(&mut self, (edit, number): (Ref, u32)) -> Result<u64> {
+        let header = self.header(edit)?;
+        let credit = header.writers(number..number + 1).next().and_then(|it| it.0);
+        Ok(credit.map(|it| it.source()).as_ref().unwrap_or(&header.source).stamp)
+    }
+}

@@ -1,0 +1,57 @@
+//! Answers [`Query::Removers`](ogv_core::api::Query::Removers), and keeps the pages that it has gone through.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use ogv_core::api::{Removals, Removers, Target};
+use ogv_core::{EditId, Result};
+use ogv_reduce::{Pages, Removed};
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+
+use crate::View;
+use crate::content::{Effort, Looked};
+
+const CACHE_BYTES: u64 = 8 << 20;
+/// What a page takes besides its lines.
+const OVERHEAD: usize = 160;
+
+pub struct KeptPages(Cache<(EditId, u32), Arc<Removed>, Size>);
+
+#[derive(Clone)]
+struct Size;
+
+impl Weighter<(EditId, u32), Arc<Removed>> for Size {
+    fn weight(&self, _: &(EditId, u32), page: &Arc<Removed>) -> u64 {
+        (OVERHEAD + page.weight()) as u64
+    }
+}
+
+impl Default for KeptPages {
+    fn default() -> Self {
+        Self(Cache::with_weighter(256, CACHE_BYTES, Size))
+    }
+}
+
+impl Pages for KeptPages {
+    fn get(&self, last: (EditId, u32)) -> Option<Arc<Removed>> {
+        self.0.get(&last)
+    }
+
+    fn keep(&self, last: (EditId, u32), page: Arc<Removed>) {
+        self.0.insert(last, page);
+    }
+}
+
+impl View {
+    /// `None` if a quick look does not suffice.
+    pub fn removers(&self, sought: &Removals, effort: Effort) -> Result<Option<Removers>> {
+        let ix = self.find_served(&Target::File(sought.file), &self.timeline.now())?;
+        match self.contents.look(ix, None, effort, |_| Ok(None::<Infallible>))? {
+            Some(Looked::Track(seen)) => {
+                seen.state().removers(sought, &self.removals, effort == Effort::Quick)
+            }
+            None => Ok(None),
+        }
+    }
+}

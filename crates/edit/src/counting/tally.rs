@@ -5,13 +5,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::{EditId, FileId, FileView, RepoPath, Result};
+use ogv_core::{EditId, FileId, FileView, RepoPath, Result, split_lines};
 use rustc_hash::FxHashMap;
 
 use crate::counting::lookalikes::remark;
-use crate::counting::merged_file::{Count, counted, counted_lines};
+use crate::counting::merged_file::{Count, counted};
 use crate::moves::across_files::{LineMoves, Move, Step};
 use crate::text::line::{Line, is_worded};
+use crate::text::sieve::Sieve;
 use crate::{Draft, Left};
 
 /// What a decision does to one text in one file.
@@ -78,7 +79,8 @@ impl Tally {
             share.made += more;
             share.writers.extend(line.id().filter(|_| more < 0).map(|id| id.0));
         }
-        for text in counted_lines(&view.lines.text) {
+        let sieve = Sieve::of(shares.keys().copied());
+        for text in split_lines(&view.lines.text).map(counted).filter(|text| sieve.may_have(text)) {
             shares.entry(text).and_modify(|share| share.now += 1);
         }
         self.paths.insert(view.file, view.last_entry.path.clone());

@@ -1,10 +1,11 @@
 //! A land that replaces a held one writes its lines again, and says so in a label. A decision can keep the first before
 //! its withdrawal counts. The lines that the two share are then *twins*, and a later decision takes each pair for one line.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::{EditId, FileView, OpId, Source, limits, split_lines};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use crate::Draft;
 use crate::deciding::contest::{contenders, lines_by};
@@ -45,31 +46,37 @@ fn is_listed(edit: EditId, list: &str) -> bool {
 }
 
 /// The writers of held lines whose text another operation has written too, and those others. Each comes with whether
-/// it is held. They are in no order.
+/// it is held. They are in no order, and may repeat.
 pub fn may_have_twins<'a>(views: &[&'a FileView]) -> Vec<(&'a Source, bool)> {
     let mut held = Vec::new();
     for &view in views {
         held.extend(contenders(view).filter(|each| !each.in_tree).flat_map(|each| lines_by(view, each)));
         held.extend(each_line(view, &view.lines).take_while(|_| !view.in_tree));
     }
-    let mut writers = FxHashMap::<&[u8], FxHashMap<OpId, (&Source, bool)>>::default();
-    for line in &held {
-        let found = writers.entry(line.bare()).or_default();
-        line.origin.inspect(|&(writer, _)| _ = found.entry(writer.edit.op).or_insert((writer, true)));
-    }
-    let sieve = Sieve::of(writers.keys().copied());
+    // For each text, its first writer, and whether it has another.
+    let mut texts =
+        FxHashMap::<&[u8], (OpId, Cell<bool>)>::with_capacity_and_hasher(held.len(), FxBuildHasher);
+    let held = Vec::from_iter(held.iter().filter_map(|line| Some((line.bare(), line.origin?.0))));
+    held.iter()
+        .for_each(|(text, writer)| _ = texts.entry(text).or_insert((writer.edit.op, Cell::new(false))));
+    let (sieve, mut found) = (Sieve::of(texts.keys().copied()), Vec::new());
+    let mut note = |text: &[u8], writer: &'a Source, is_held| {
+        if let Some((first, has_another)) = texts.get(text) {
+            has_another.set(has_another.get() || *first != writer.edit.op);
+            found.push((has_another, (writer, is_held)));
+        }
+    };
+    held.iter().for_each(|(text, writer)| note(text, writer, true));
     for view in views.iter().filter(|view| view.in_tree && !held.is_empty()) {
-        let mut texts = split_lines(&view.lines.text).map(bare);
+        let mut lines = split_lines(&view.lines.text).map(bare);
         for run in &view.lines.origins {
-            let writer = view.source(run.edit);
-            for text in texts.by_ref().take(run.count as usize).filter(|text| sieve.may_have(text)) {
-                if let Some(found) = writers.get_mut(text) {
-                    found.entry(writer.edit.op).or_insert((writer, false));
-                }
-            }
+            let own = lines.by_ref().take(run.count as usize).filter(|text| sieve.may_have(text));
+            own.for_each(|text| note(text, view.source(run.edit), false));
         }
     }
-    writers.into_values().filter(|it| it.len() > 1).flat_map(FxHashMap::into_values).collect()
+    let mut writers = Vec::from_iter(found.into_iter().filter(|it| it.0.get()).map(|it| it.1));
+    writers.dedup_by_key(|(writer, is_held)| (writer.edit.op, *is_held));
+    writers
 }
 
 impl Draft {

@@ -59,21 +59,31 @@ pub struct LineMoves {
 
 impl LineMoves {
     /// Takes in one piece of work: a change in all of its files, or what one author has done to a file in several edits.
-    pub fn add(&mut self, steps: &[&Step]) {
+    pub fn add<'s>(&mut self, steps: &[&'s Step]) {
         // A later attempt at a change may repeat an edit.
-        let mut met = FxHashSet::default();
-        let steps = Vec::from_iter(steps.iter().filter(|it| met.insert((it.file, &it.hunks))));
+        let mut met = FxHashMap::<_, Vec<_>>::default();
+        let is_first = |step: &&'s Step| {
+            let earlier = met.entry(step.file).or_default();
+            (!earlier.contains(&&step.hunks)).then(|| earlier.push(&step.hunks)).is_some()
+        };
+        let steps = Vec::from_iter(steps.iter().copied().filter(is_first));
         let exchanges = Vec::from_iter(steps.iter().map(|it| it.exchanges()));
+        let removed = FxHashSet::from_iter(exchanges.iter().flatten().flat_map(|it| &it.removed).copied());
+        let added = exchanges.iter().flatten().flat_map(|it| &it.added).copied();
+        let both = FxHashSet::from_iter(added.filter(|text| removed.contains(text) && is_worded(text)));
+        if both.is_empty() {
+            return;
+        }
         let mut moves = FxHashMap::<&[u8], Move>::default();
         for (step, exchange) in steps.iter().zip(&exchanges).flat_map(|(a, b)| b.iter().map(move |b| (a, b)))
         {
-            for (text, more) in exchange.balance() {
+            for (text, more) in exchange.balance(|text| both.contains(text)) {
                 let found = moves.entry(text).or_default();
                 let end = if more < 0 { &mut found.left } else { &mut found.arrived };
                 end.extend(std::iter::repeat_n((step.edit, step.file), more.unsigned_abs()));
             }
         }
-        moves.retain(|text, it| is_worded(text) && !it.left.is_empty() && !it.arrived.is_empty());
+        moves.retain(|_, it| !it.left.is_empty() && !it.arrived.is_empty());
         if moves.is_empty() {
             return;
         }

@@ -39,11 +39,14 @@ impl<'t> Exchange<'t> {
         Self { removed: texts(removed), added: texts(added), continues: false }
     }
 
-    /// How many more lines of each text it leaves.
-    pub fn balance(&self) -> FxHashMap<&'t [u8], isize> {
+    /// How many more lines it leaves of each text that is `wanted`.
+    pub fn balance(&self, wanted: impl Fn(&[u8]) -> bool) -> FxHashMap<&'t [u8], isize> {
         let mut balance = FxHashMap::default();
         for (texts, more) in [(&self.removed, -1), (&self.added, 1)] {
-            texts.iter().for_each(|text| *balance.entry(*text).or_default() += more);
+            texts
+                .iter()
+                .filter(|text| wanted(text))
+                .for_each(|text| *balance.entry(*text).or_default() += more);
         }
         balance
     }
@@ -109,7 +112,9 @@ impl<'t> Arrivals<'t> {
                 .any(|text| is_worded(text))
         };
         let mut signs = BTreeMap::new();
-        for place in from.chunk_by(|_, next| next.continues) {
+        let has_one =
+            |place: &&[Exchange]| place.iter().flat_map(|it| &it.removed).any(|it| arrived.contains(it));
+        for place in from.chunk_by(|_, next| next.continues).filter(has_one) {
             let is_clean = place.iter().all(only_leaves);
             for Exchange { removed, added, .. } in place {
                 let (here, keys) = (

@@ -37,6 +37,7 @@ pub fn queries() -> impl Iterator<Item = Call> {
             conflict: WantedConflicts::All,
             with_messages: true,
             known: Vec::new(),
+            has: Vec::new(),
         }),
         Query::Sites { paths: paths(), limit },
         Query::Conflicts { filter: ConflictFilter::default(), after: None, limit },

@@ -95,7 +95,8 @@ impl Query {
                 .filter(|_| inquiry.with_messages)
                 .into_iter()
                 .flat_map(|it| &it.contenders);
-            Vec::from_iter(all.map(|each| answer.head().source(each.source).edit.op))
+            let ops = all.map(|each| answer.head().source(each.source).edit.op);
+            Vec::from_iter(ops.filter(|op| !inquiry.has.contains(op)))
         };
         // A node's attempt only lists edits, which as a rule are those of the change's first operation.
         let change = conflict.change.iter().filter(|it| !it.attempts.is_empty());
@@ -119,7 +120,7 @@ impl Query {
                     wanted
                         .extend(signed.op.claim().into_iter().flat_map(|claim| &claim.lists).map(|it| it.op));
                 }
-                operations.push((*op, bytes));
+                operations.extend((!inquiry.has.contains(op)).then_some((*op, bytes)));
             }
             asked.extend(ops);
             own = &wanted - &asked;

@@ -84,7 +84,22 @@ impl Client {
         if self.branch_name().is_some() {
             return Box::pin(self.decide_on_branch(plan, seen, choice)).await;
         }
-        let mut reading = self.as_seen(seen).await?;
+        let reading = self.as_seen(seen).await?;
+        self.remembering_for(&reading).add_decision_on(reading, plan, seen, choice).await
+    }
+
+    /// The same client, which fetches no operation that has come for this conflict before.
+    fn remembering_for(&self, reading: &Reading) -> Client {
+        self.through(self.calls.remembering(&reading.enclosed.operations))
+    }
+
+    async fn add_decision_on(
+        &self,
+        mut reading: Arc<Reading>,
+        plan: &mut Plan,
+        seen: &Seen,
+        choice: Choice,
+    ) -> Result<()> {
         let then = self.at(seen.token.clone());
         if let Choice::Tool(_) = choice {
             reading = then.unabridged(&reading, &Decision::All).await?.map_or(reading, Arc::new);
@@ -409,6 +424,11 @@ impl Client {
     /// Makes a stale decision again, on the conflict as it is now. It still covers only the contenders that its
     /// author saw, and removes only the lines that it did. Returns whether that is possible.
     pub(crate) async fn decide_again(&self, plan: &mut Plan) -> Result<bool> {
+        let Some(first) = plan.decides.first() else { return Ok(false) };
+        self.remembering_for(&first.reading).remake_decision(plan).await
+    }
+
+    async fn remake_decision(&self, plan: &mut Plan) -> Result<bool> {
         let [Deciding { reading: then, decision, edits, .. }] = &plan.decides[..] else { return Ok(false) };
         if !matches!(decision, Decision::Keep(_) | Decision::All | Decision::Merge(_) | Decision::Drop)
             || plan.is_mixed

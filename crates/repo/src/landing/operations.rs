@@ -106,19 +106,10 @@ impl Snapshot {
         &self,
         heads: impl IntoIterator<Item = Signed>,
     ) -> Result<BTreeMap<OpId, Signed>> {
-        self.with_parts_among(&mut BTreeMap::new(), heads).await
-    }
-
-    /// The same, taking out of `known` the parts that are there.
-    pub(crate) async fn with_parts_among(
-        &self,
-        known: &mut BTreeMap<OpId, Signed>,
-        heads: impl IntoIterator<Item = Signed>,
-    ) -> Result<BTreeMap<OpId, Signed>> {
         let mut found = BTreeMap::from_iter(heads.into_iter().map(|signed| (signed.id, signed)));
         let parts =
             BTreeSet::from_iter(found.values().flat_map(parts_of).filter(|part| !found.contains_key(part)));
-        let (parts, mut own) = (self.by_id_among(known, parts).await?, BTreeSet::new());
+        let (parts, mut own) = (self.by_id(parts).await?, BTreeSet::new());
         for head in found.values() {
             let listed = BTreeSet::from_iter(parts_of(head));
             let all = listed.iter().filter_map(|op| parts.get(op).or(found.get(op))).chain([head]);
@@ -137,20 +128,7 @@ impl Snapshot {
         Ok(found)
     }
 
-    /// Takes out of `known` those that are there, and fetches the rest.
-    pub(crate) async fn by_id_among(
-        &self,
-        known: &mut BTreeMap<OpId, Signed>,
-        mut ops: BTreeSet<OpId>,
-    ) -> Result<BTreeMap<OpId, Signed>> {
-        let mut found = BTreeMap::from_iter(ops.iter().filter_map(|op| known.remove_entry(op)));
-        ops.retain(|op| !found.contains_key(op));
-        found.extend(self.by_id(ops).await?);
-        Ok(found)
-    }
-
     pub(crate) async fn by_id(&self, ops: BTreeSet<OpId>) -> Result<BTreeMap<OpId, Signed>> {
-        let found = self.operations(&Vec::from_iter(ops)).await?;
-        Ok(found.into_iter().map(|(signed, _)| (signed.id, signed)).collect())
+        if ops.is_empty() { Ok(BTreeMap::new()) } else { self.operations_by_id(Vec::from_iter(ops)).await }
     }
 }

@@ -233,3 +233,43 @@ fn twelve_nodes_keep_to_their_budgets() {
         ],
     );
 }
+
+#[test]
+fn a_process_is_sent_a_file_once_for_all_its_agents_and_an_operation_once_for_a_piece_of_work() {
+    let (mut world, admins) =
+        cluster(3, 3, Placement::Global, |world| found_at(world, Level::SUPPORTED, 0).unwrap());
+    let agents = hire(&mut world, &admins);
+    let noise = |line: u32| format!("{}\n", ogv_core::Hash::of(&line.to_le_bytes()));
+    let long = String::from_iter((0..2000).map(noise));
+    let write = |world: &mut World, text: String| {
+        let author = agents[1].clone();
+        world.wait(1, async move {
+            let mut draft = Draft::new();
+            draft.write(&author.read_path(path(1, 0).as_str()).await?, text)?;
+            Ok(author.land(draft, "").await?)
+        })
+    };
+    let bytes_to_read = |world: &mut World, number: usize, landed: &ogv_client::Landed, text: &str| {
+        let (reader, before) = (agents[number].clone(), world.network.bytes);
+        reader.observe(&landed.token).unwrap();
+        let read = world.wait(number % 3, async move { Ok(reader.cat(path(1, 0).as_str()).await?) });
+        assert_eq!(read, text);
+        world.network.bytes - before
+    };
+    let landed = write(&mut world, long.clone());
+    world.run_for(ROUND);
+    assert!(bytes_to_read(&mut world, 0, &landed, &long) > 60_000);
+    assert!(bytes_to_read(&mut world, 3, &landed, &long) < 6000);
+    let longer = long + "one more\n";
+    let edited = write(&mut world, longer.clone());
+    world.run_for(ROUND);
+    assert!(bytes_to_read(&mut world, 6, &edited, &longer) < 6000);
+
+    let client = agents[0].remembering(&Default::default());
+    let bytes = [(); 2].map(|()| {
+        let (client, before) = (client.clone(), world.network.bytes);
+        assert_eq!(world.wait(0, async move { Ok(client.operation(landed.op).await?) }).id, landed.op);
+        world.network.bytes - before
+    });
+    assert!(bytes[0] > 60_000 && bytes[1] < 6000, "{bytes:?}");
+}

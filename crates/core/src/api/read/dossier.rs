@@ -20,6 +20,9 @@ pub struct Inquiry {
     /// The images that the caller has, of whatever files.
     #[serde(deserialize_with = "codec::cut_short::<{ DOSSIER_ITEMS }, _, _, _>")]
     pub known: Vec<(FileId, ImageVersion)>,
+    /// The operations that it has, which are left out.
+    #[serde(deserialize_with = "codec::cut_short::<{ DOSSIER_ITEMS }, _, _, _>")]
+    pub has: Vec<crate::OpId>,
 }
 
 /// A whole file with one conflict, and what its reader would ask for next, all at one cut. Of that, whatever is too

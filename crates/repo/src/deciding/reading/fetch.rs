@@ -27,29 +27,26 @@ impl Snapshot {
         Box::pin(async move {
             let (view, enclosed, token) = self.dossier(file, conflicts.clone(), with_messages).await?;
             let current = (!self.is_exact()).then(tokio::time::Instant::now);
-            let reading = self.at(token.clone()).read_around(view, enclosed, id, conflicts).await?;
+            let then = self.through(self.calls.at(token.clone()).remembering(&enclosed.operations));
+            let reading = then.read_around(view, enclosed, id, conflicts).await?;
             Ok((Reading { current, ..reading }, token))
         })
     }
 
     /// From a view of a whole file that has the conflict.
     pub(crate) async fn reading_of(&self, view: FileView, id: ConflictId) -> Result<Reading> {
-        Box::pin(self.read_around(view, Enclosures::default(), id, deciding(id))).await
+        let enclosed = Enclosures::default();
+        let client = self.through(self.calls.remembering(&enclosed.operations));
+        Box::pin(client.read_around(view, enclosed, id, deciding(id))).await
     }
 
     /// Some operations, of which it fetches only those that `reading` lacks.
     pub(crate) async fn operations_for(
         &self,
         reading: &Reading,
-        mut ops: BTreeSet<OpId>,
+        ops: BTreeSet<OpId>,
     ) -> Result<BTreeMap<OpId, Signed>> {
-        let mut found = BTreeMap::new();
-        ops.retain(|op| {
-            let known = reading.operations.get(op).or(reading.enclosed.operations.get(op));
-            known.map(|signed| found.insert(*op, signed.clone())).is_none()
-        });
-        found.extend(self.by_id(ops).await?);
-        Ok(found)
+        self.through(self.calls.remembering(&reading.enclosed.operations)).by_id(ops).await
     }
 
     async fn read_around(
@@ -122,9 +119,7 @@ impl Snapshot {
         wanted: WantedConflicts,
     ) -> Result<()> {
         let id = reading.id;
-        let known = &mut reading.enclosed.operations;
-        let attempts = self.by_id_among(known, attempts).await?;
-        reading.operations = self.with_parts_among(known, attempts.into_values()).await?;
+        reading.operations = self.with_parts(self.by_id(attempts).await?.into_values()).await?;
         let pages = reading.operations.values().filter_map(ogv_edit::TargetPage::named_by).collect();
         reading.operations.extend(self.by_id(pages).await?);
         let mut needs_lines = BTreeMap::new();

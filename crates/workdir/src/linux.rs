@@ -29,6 +29,18 @@ pub fn flush_disk(directory: OwnedFd) -> rustix::io::Result<()> {
     Err(rustix::io::Errno::NOSYS)
 }
 
+/// Opens a path in one call, if no link and no mount is on its way. Whatever the error, the caller can walk it instead.
+pub fn open_beneath(root: &OwnedFd, path: &[u8], flags: rustix::fs::OFlags) -> rustix::io::Result<OwnedFd> {
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::fs::{Mode, ResolveFlags, openat2};
+        let way = ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV;
+        openat2(root, if path.is_empty() { b"." } else { path }, flags, Mode::empty(), way)
+    }
+    #[cfg(not(target_os = "linux"))]
+    Err(rustix::io::Errno::NOSYS)
+}
+
 /// Starts writing a file's bytes to the disk, so that flushing it later has little to wait for.
 pub fn start_writing(file: &File) {
     #[cfg(target_os = "linux")]

@@ -99,6 +99,11 @@ impl Tree {
 
     /// The directory at `path`, or `None` if there is none or something else is in its way.
     pub fn directory(&self, path: &RepoPath, create: bool) -> Result<Option<OwnedFd>> {
+        if !self.folds_case()
+            && let Ok(handle) = linux::open_beneath(&self.root, &path.0, DIRECTORY)
+        {
+            return Ok(Some(handle));
+        }
         let open = || -> rustix::io::Result<_> {
             let mut handle = fs::openat(&self.root, ".", DIRECTORY, fs::Mode::empty())?;
             for part in path.directories().chain([path.clone()]).filter(|part| !part.0.is_empty()) {

@@ -483,11 +483,16 @@ impl<'a, 'l, 'g> Restoring<'a, 'l, 'g> {
         let (Request { view, targets, .. }, mut count) = (self.request, Count::default());
         let returning = FxHashSet::from_iter(self.coming.iter().filter_map(|&at| self.ghosts[at].0.id()));
         // A decision that takes a move back gives the line's first writer its place again.
+        let decided = fresh.iter().filter(|it| it.step.is_decision());
         let revived =
-            FxHashSet::from_iter(fresh.iter().filter(|it| it.step.is_decision()).flat_map(|it| &it.hunk.new));
+            FxHashMap::from_iter(decided.flat_map(|it| it.hunk.new.iter().map(|id| (id, it.step.at))));
+        let is_removed_again = |id: &LineId, by: SourceIx| {
+            !self.ledger.standing.contains_key(id)
+                && revived.get(id).is_some_and(|at| self.moments.get(&by).is_none_or(|it| it > at))
+        };
         let is_taken = |id: &LineId, by: SourceIx| {
             let remover = view.source(by).edit.op;
-            (voids.undone_at(id.0.op).is_some() || revived.contains(id))
+            (voids.undone_at(id.0.op).is_some() || is_removed_again(id, by))
                 && voids.undone_at(remover).is_none()
                 && !voids.is_undo(remover)
         };

@@ -524,6 +524,11 @@ pub(crate) fn encoding(parents: &[OpId]) -> impl Form<EditId, Bytes, Ref = Paren
     Recast(|edit: &EditId| ParentRef::to(edit, parents), Bytes::clone)
 }
 
+/// Leaves out text, and what refers to other edits.
+pub(crate) fn blanking() -> impl Form<EditId, Bytes, Ref = bool, Text = bool> {
+    Recast(|_: &EditId| Ok(true), |_: &Bytes| true)
+}
+
 /// From the encoded form to the one in memory.
 pub(crate) fn decoding(parents: &[OpId]) -> impl Form<ParentRef, Bytes, Ref = EditId, Text = Bytes> {
     Recast(|edit: &ParentRef| edit.resolve(parents), Bytes::clone)

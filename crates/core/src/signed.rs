@@ -94,6 +94,12 @@ impl Operation {
         self.encode(|_| seed)
     }
 
+    /// All that its author has put into it but the text of files, in no format that is stored.
+    pub fn without_text(&self) -> Result<Vec<u8>> {
+        let body = self.body.convert(&mut crate::edit::blanking())?;
+        Ok(codec::encode(&(&self.vouched, &self.message, &self.labels, body)))
+    }
+
     fn encode(&self, seed_for: impl FnOnce(&[u8]) -> Seed) -> Result<Unsigned> {
         check_items(items_in(&self.body))?;
         self.check_form()?;

@@ -35,6 +35,7 @@ pub use drafting::check::Why;
 pub use drafting::draft::{Claiming, Draft};
 pub use drafting::notes::note_in;
 pub use drafting::on_own_changes::{apply_signed, apply_without, view_after};
+pub use drafting::own_key::OwnKey;
 pub use drafting::parts::UNDO_LABEL;
 pub use drafting::purposes::{Deciding, Findings, Replaces, Targets, Undoing};
 pub use drafting::scaffold::{SCAFFOLD_LABEL, without_change};

@@ -24,8 +24,6 @@ pub(crate) struct Session {
     pub(crate) submitted: Arc<Submitted>,
     /// It drafts for a caller who signs once and posts.
     pub(crate) is_proxy: bool,
-    /// See [`Client::for_holder_of`](crate::Client::for_holder_of).
-    pub(crate) holder: std::sync::OnceLock<ogv_core::PublicKey>,
 }
 
 /// A session's signer, and those that have taken its place.

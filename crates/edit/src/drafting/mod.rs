@@ -10,6 +10,7 @@ pub(crate) mod intended_conflicts;
 pub(crate) mod late_entries;
 pub(crate) mod notes;
 pub(crate) mod on_own_changes;
+pub(crate) mod own_key;
 pub(crate) mod parts;
 pub(crate) mod plain;
 pub(crate) mod purposes;

@@ -1,13 +1,16 @@
 //! Signed operations, and who signs them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::OnceLock;
 
 use ogv_core::api::{Ack, Submission};
 use ogv_core::branch::series_nonce;
 use ogv_core::{
-    Body, Cut, Edit, EditId, FileId, Level, NONCE_LABEL, OpId, Operation, Receipt, RepoPath, Result,
+    Body, Cut, Edit, EditId, FileId, Level, NONCE_LABEL, OpId, Operation, PublicKey, Receipt, RepoPath, Result,
     SecretKey, Shard, Signed, fail, limits,
 };
+
+use crate::OwnKey;
 
 /// A granted key, in one repository.
 #[derive(Clone)]
@@ -16,6 +19,8 @@ pub struct Signer {
     /// The key's grant.
     pub author: OpId,
     pub key: SecretKey,
+    /// The key that it drafts for, or its sponsor. It signs that one's secret no more than its own.
+    pub holder: OnceLock<PublicKey>,
 }
 
 /// What an operation says besides its body.
@@ -106,6 +111,15 @@ impl Sealed {
 }
 
 impl Signer {
+    pub fn new(repository: OpId, author: OpId, key: SecretKey) -> Self {
+        Self { repository, author, key, holder: OnceLock::new() }
+    }
+
+    /// What it knows of the keys that stand behind what it signs.
+    pub fn own_key(&self) -> OwnKey {
+        OwnKey { secret: Some(self.key.seed()), public: self.holder.get().copied() }
+    }
+
     /// Signs any body, such as a grant or a tag.
     pub fn sign(&self, body: Body, about: &About) -> Result<Outgoing> {
         self.sign_with(body, about, &about.after, &BTreeMap::new())
@@ -168,6 +182,7 @@ impl Signer {
             Some(shard) => op.sign_into(shard, &self.key)?,
             None => op.sign(&self.key)?,
         };
+        self.own_key().refuse_in(&signed)?;
         Ok(Outgoing { signed, receipts })
     }
 }

@@ -62,7 +62,7 @@ pub fn file(path: &str) -> Entry {
 
 pub fn signer(name: &str) -> Signer {
     let id = Hash::of(name.as_bytes()).0;
-    Signer { repository: OpId([1; 32]), author: OpId(id), key: SecretKey::from_seed(id) }
+    Signer::new(OpId([1; 32]), OpId(id), SecretKey::from_seed(id))
 }
 
 /// Also says whether the draft is plain. If so, the short way gives the same bytes and receipts.

@@ -158,7 +158,7 @@ fn reduce(git: &Git, start: &Listing, sides: [Vec<ObjectId>; 2]) -> Result<(List
     // Only the files that a side changes need to be there.
     let key = SecretKey::from_seed([7; 32]);
     let genesis = Operation::genesis(key.public(), "replay", 0, 0).sign(&key)?;
-    let signer = Signer { repository: genesis.id, author: genesis.id, key };
+    let signer = Signer::new(genesis.id, genesis.id, key);
     let (mut tree, mut draft, mut blobs) = (start.clone(), Draft::new(), HashMap::new());
     let mut read = |id| git.blob(id).inspect(|bytes| blobs.extend([(Hash::of(bytes), id)]));
     for &path in left.union(&right) {

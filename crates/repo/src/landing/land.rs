@@ -140,9 +140,6 @@ impl Client {
         let mut plan = plan.into();
         plan.claim_if_lone();
         self.refuse_unfit(&plan)?;
-        if self.own_key().is_in(message.as_bytes()) {
-            ogv_core::fail!(Invalid, "nothing has landed, as the message holds your private key, which every reader would get"; "give another message");
-        }
         self.enter_lists(&mut plan)?;
         if self.branch_name().is_some() || plan.on_branch.onto.is_some() {
             return self.sign_work(plan, message);

@@ -2,7 +2,6 @@
 //!
 //! A program is refused a key of ogv's own, a plain secret that no `!` rule exempts, and a possible one that a rule hides.
 
-mod bare;
 mod ignore;
 mod own_keys;
 mod signs;
@@ -11,9 +10,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::api::Target;
 use ogv_core::{Code, Edit, FileView, Mode, Piece, PublicKey, RepoPath, Result, Wanted, fail};
+pub use ogv_edit::OwnKey;
 use ogv_edit::{Decision, Draft};
 
-pub use self::bare::OwnKey;
 pub use self::ignore::Rules;
 pub use self::own_keys::{refuse_our_own, refuse_our_own_in};
 use self::signs::name_of;
@@ -24,12 +23,12 @@ impl Client {
     /// What it knows of the key that will sign its changes.
     #[doc(hidden)]
     pub fn own_key(&self) -> OwnKey {
-        OwnKey { secret: Some(self.key().seed()), public: self.session.holder.get().copied() }
+        self.signer().own_key()
     }
 
     /// Has this session refuse the secret of one more key: that for which it [drafts](Client::drafting_for), or its sponsor's.
     pub fn for_holder_of(self, key: PublicKey) -> Client {
-        self.session.holder.set(key).ok();
+        self.signer().holder.set(key).ok();
         self
     }
 

@@ -30,7 +30,7 @@ pub struct World {
 const KEY: [u8; 32] = [1; 32];
 
 pub fn signer(genesis: &Signed) -> Signer {
-    Signer { repository: genesis.id, author: genesis.id, key: SecretKey::from_seed(KEY) }
+    Signer::new(genesis.id, genesis.id, SecretKey::from_seed(KEY))
 }
 
 impl World {

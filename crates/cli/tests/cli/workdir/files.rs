@@ -100,7 +100,7 @@ fn unsafe_paths_are_refused_by_the_node_and_never_sent_by_a_land() {
                 content: None,
                 terms: Default::default(),
             };
-            let ogv_edit::Signer { repository, author, key } = client.signer();
+            let ogv_edit::Signer { repository, author, key, .. } = client.signer();
             let signed =
                 Operation::new(*repository, *author, 1, Body::Edits(vec![create]), &[]).sign(key).unwrap();
             let sent =

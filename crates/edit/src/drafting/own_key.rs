@@ -3,7 +3,7 @@
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD_NO_PAD;
 use memchr::memmem;
-use ogv_core::{PublicKey, SecretKey};
+use ogv_core::{PublicKey, Result, SecretKey, Signed, fail};
 
 const DIGITS: usize = 64;
 /// To try some digits against a public key takes tens of microseconds, so a text has only so many tries.
@@ -15,9 +15,9 @@ const LETTERS: usize = 40;
 #[derive(Clone, Copy, Default)]
 pub struct OwnKey {
     /// The seed of the one that it signs with.
-    pub(super) secret: Option<[u8; 32]>,
+    pub secret: Option<[u8; 32]>,
     /// The one that it drafts for, or its sponsor.
-    pub(super) public: Option<PublicKey>,
+    pub public: Option<PublicKey>,
 }
 
 impl OwnKey {
@@ -30,6 +30,18 @@ impl OwnKey {
             seeds(bytes).filter(is_secret).take(TRIES).any(|it| SecretKey::from_seed(it).public() == key)
         };
         self.secret.filter(is_secret).is_some_and(has) || self.public.is_some_and(opens)
+    }
+
+    /// Refuses an operation that has such a secret in a path, a name, a message, a label or any other of its words.
+    /// The text of files is checked as it comes in, since a decision or an undo may write again what history has already.
+    pub(crate) fn refuse_in(&self, signed: &Signed) -> Result<()> {
+        if self.is_in(&signed.bytes) && self.is_in(&signed.op.without_text()?) {
+            fail!(
+                Invalid, "nothing is saved, as a name, a message or a label holds your private key, which every reader would get";
+                "leave it out. If history has it already, revoke this key and go on with another"
+            );
+        }
+        Ok(())
     }
 }
 

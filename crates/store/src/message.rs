@@ -82,6 +82,8 @@ pub struct Report {
     pub is_blank: bool,
     /// Whether an admin has called the sender's disk new.
     pub is_new_disk: bool,
+    /// Whether it may be a mount point, which a volume will hide.
+    pub is_provisional: bool,
     /// Whether the sender knows that the group has begun.
     pub is_founded: bool,
     /// Whether the sender's disk refuses packs that it is to hold.

@@ -127,6 +127,7 @@ impl Replica {
         if self.is_seated() {
             (self.is_assured, self.is_founded) = (true, true);
             self.end_blankness();
+            self.end_provisional();
         }
     }
 
@@ -230,7 +231,7 @@ impl Replica {
             .standing
             .unconfirmed
             .last()
-            .is_some_and(|&last| needed(&self.given_up, last).number <= self.voted(last.stream))
+            .is_some_and(|&last| needed(&self.given_up, last).number <= self.voted(last.stream).min(self.secured(last.stream)))
         {
             self.standing.unconfirmed.pop();
         }

@@ -58,6 +58,8 @@ pub struct Session {
     pub was_blank: bool,
     pub is_new_disk: bool,
     pub is_founded: bool,
+    /// They have said that their disk is not [provisional](super::provisional).
+    pub is_lasting: bool,
     /// As they last reported.
     pub is_full: bool,
     pub is_retired: bool,
@@ -76,6 +78,12 @@ pub struct Session {
     saved: BTreeMap<StreamId, u64>,
     /// What their first report listed and we still lack.
     pub to_copy: Option<Vec<Position>>,
+}
+
+impl Session {
+    pub fn is_provisional(&self) -> bool {
+        self.confirmed && !self.is_lasting
+    }
 }
 
 impl Link {
@@ -168,6 +176,7 @@ impl Link {
         }
         session.was_blank |= report.is_blank;
         session.is_new_disk = report.is_new_disk;
+        session.is_lasting |= !report.is_provisional;
         session.is_founded |= report.is_founded;
         (session.is_full, session.is_retired) = (report.is_full, report.is_retired);
         session.mutual |= report.confirmed;

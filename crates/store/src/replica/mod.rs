@@ -8,6 +8,7 @@ mod copying;
 mod crossing;
 mod joining;
 mod link;
+mod provisional;
 #[cfg(test)]
 mod tests;
 mod vouching;
@@ -141,6 +142,8 @@ pub struct Replica {
     is_assured: bool,
     is_retired: bool,
     is_new_disk: bool,
+    /// See [`provisional`].
+    is_provisional: bool,
     /// The group is known to have begun, on this disk or another's. Until then a seat does not serve.
     is_founded: bool,
     /// See [`Word::Closed`].
@@ -181,6 +184,7 @@ pub struct Start<'a> {
     pub random: u64,
     /// See [`Config::is_new_disk`](crate::Config::is_new_disk).
     pub is_new_disk: bool,
+    pub is_provisional: bool,
     pub incarnations: Vec<Incarnation>,
     pub streams: Vec<(StreamId, Kept)>,
     pub tuning: Tuning,
@@ -188,7 +192,7 @@ pub struct Start<'a> {
 
 impl Replica {
     pub fn new(now: Duration, start: Start) -> Self {
-        let Start { group, stream, random, is_new_disk, incarnations, streams, tuning } = start;
+        let Start { group, stream, random, is_new_disk, is_provisional, incarnations, streams, tuning } = start;
         let me = group.holders().position(|id| id == stream.writer()).expect("only a holder has a replica");
         let mut replica = Self {
             me,
@@ -199,6 +203,7 @@ impl Replica {
             is_assured: group.copies.is_empty() || me >= group.seats.len() && !incarnations.is_empty(),
             is_retired: false,
             is_new_disk,
+            is_provisional,
             is_founded: !incarnations.is_empty() || !streams.is_empty(),
             is_closed: false,
             closed_at: None,
@@ -267,6 +272,7 @@ impl Replica {
             Input::Damaged { stream, at } => self.damaged(stream, at),
         }
         self.review_standing();
+        self.review_provisional();
         self.review_witnesses();
         self.is_assured = self.is_assured
             || self.is_closed
@@ -355,7 +361,11 @@ impl Replica {
             self.links[link].session.began = self.now;
             self.links[link].report_now();
         }
+        let was_lasting = self.links[link].session.is_lasting;
         let began_voting = self.links[link].hear(report);
+        if self.links[link].session.is_lasting && !was_lasting {
+            self.settle_unannounced();
+        }
         for claim in &report.claims {
             self.settle(claim.stream, claim.saved);
             if self.streams[&claim.stream].accepted() < claim.held {
@@ -380,6 +390,7 @@ impl Replica {
             voting: self.standing.voting,
             is_blank: self.is_blank,
             is_new_disk: self.is_new_disk,
+            is_provisional: self.is_provisional,
             is_founded: self.is_founded,
             is_full: self.is_full(),
             is_retired: self.is_retired,
@@ -438,12 +449,14 @@ impl Replica {
     fn settle(&mut self, id: StreamId, hearsay: u64) {
         let saved = self.voted(id).max(hearsay);
         // A seat's slow disk holds up no view. A copy is all that its region has, so it syncs first.
-        let from_memory = self.is_seated() && id != self.own.stream;
+        let from_memory = self.is_seated() && id != self.own.stream && !self.may_rest_on_provisional_seats();
+        let secured = self.secured(id);
         let stream = self.streams.entry(id).or_default();
         let grew = saved > stream.saved;
         stream.saved = stream.saved.max(saved);
         let is_live = from_memory && stream.is_live();
-        let readable = stream.saved.min(if is_live { stream.accepted() } else { stream.end.packs });
+        let here = stream.saved.min(if is_live { stream.accepted() } else { stream.end.packs });
+        let readable = here.min(secured);
         if readable > stream.announced {
             stream.announced = readable;
             self.outputs.push(Output::Saved(Position { stream: id, number: readable }));
@@ -454,9 +467,9 @@ impl Replica {
         note(&mut self.undecided, id != self.own.stream && stream.saved < stream.end.packs);
         if grew {
             self.note_change(id);
-            if id == self.own.stream {
-                self.own_saved(readable);
-            }
+        }
+        if id == self.own.stream {
+            self.own_saved(here, readable);
         }
     }
 

@@ -26,6 +26,7 @@ fn report(generation: u64, held: u64) -> Report {
         voting: true,
         is_blank: false,
         is_new_disk: false,
+        is_provisional: false,
         is_founded: true,
         is_full: false,
         is_retired: false,
@@ -43,7 +44,7 @@ fn ready() -> Replica {
     let group = &Group { seats: (0..3).map(NodeId).collect(), copies: Vec::new(), retired: false };
     let (incarnations, streams, tuning) = Default::default();
     let start =
-        Start { group, stream: stream_of(0), random: 0, is_new_disk: true, incarnations, streams, tuning };
+        Start { group, stream: stream_of(0), random: 0, is_new_disk: true, is_provisional: false, incarnations, streams, tuning };
     let mut replica = Replica::new(Duration::ZERO, start);
     for output in replica.step(TICK, Input::Tick) {
         if let Output::Tell { call, .. } = output {

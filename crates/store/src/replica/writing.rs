@@ -10,7 +10,7 @@ use ogv_core::{NodeId, Result, StreamId, fail};
 use super::link::Link;
 use super::{Output, Replica};
 use crate::message::Push;
-use crate::record::{Record, total_bytes};
+use crate::record::Record;
 
 const UNSAVED_PACKS: usize = 4096;
 /// Nothing is pushed to a holder that has more than so many packs left to fetch.
@@ -24,6 +24,8 @@ pub struct Own {
     /// With the time that each was sealed.
     unsaved: VecDeque<(Record, Duration)>,
     unsaved_bytes: usize,
+    /// The last pack that has gone to the copies.
+    passed_on: u64,
     /// See [`Store::publishing`](crate::Store::publishing): how many such calls are sealing, and the last pack of any.
     publishers: usize,
     last_published: u64,
@@ -31,7 +33,7 @@ pub struct Own {
 
 impl Own {
     pub fn new(stream: StreamId) -> Self {
-        Self { stream, unsaved: VecDeque::new(), unsaved_bytes: 0, publishers: 0, last_published: 0 }
+        Self { stream, unsaved: VecDeque::new(), unsaved_bytes: 0, passed_on: 0, publishers: 0, last_published: 0 }
     }
 }
 
@@ -47,6 +49,12 @@ impl Replica {
         // After a start on an old disk, its peers may have closed the group on its word.
         if self.links.iter().any(|link| link.seated && link.session.is_retired) {
             fail!(Unavailable, "this node's replica group is retired; try another node");
+        }
+        if !self.can_secure(now) {
+            fail!(
+                NoMajority, "most seats of this replica group began on empty disks, and no other disk of the group takes writes";
+                "try another node, and see `ogv cluster status`"
+            );
         }
         let stream = self.streams.get(&self.own.stream);
         let answering = 1 + self.links.iter().filter(|link| link.seated && link.is_reachable(now)).count();
@@ -67,7 +75,7 @@ impl Replica {
 
     pub fn may_be_saving(&self, now: Duration) -> bool {
         let voters = self.links.iter().filter(|it| it.seated && it.is_reachable(now) && !it.session.is_full);
-        !self.is_full() && 1 + voters.count() >= self.majority
+        !self.is_full() && self.can_secure(now) && 1 + voters.count() >= self.majority
     }
 
     pub fn reaches_any(&self, holders: &[NodeId], now: Duration) -> bool {
@@ -147,13 +155,18 @@ impl Replica {
         self.work_on(self.own.stream);
     }
 
-    pub(super) fn own_saved(&mut self, saved: u64) {
-        let mut records = Vec::new();
-        while let Some((record, _)) = self.own.unsaved.pop_front_if(|(it, _)| it.number <= saved) {
-            records.push(record);
+    /// The copies get what is `saved`. A pack counts as unsaved until it is `announced`, which may need a copy.
+    pub(super) fn own_saved(&mut self, saved: u64, announced: u64) {
+        let Own { unsaved, unsaved_bytes, passed_on, .. } = &mut self.own;
+        let new = unsaved.iter().map(|(record, _)| record).skip_while(|it| it.number <= *passed_on);
+        let records = Vec::from_iter(new.take_while(|it| it.number <= saved).cloned());
+        *passed_on = saved.max(*passed_on);
+        while let Some((record, _)) = unsaved.pop_front_if(|(it, _)| it.number <= announced) {
+            *unsaved_bytes -= record.bytes.len();
         }
-        self.own.unsaved_bytes -= total_bytes(&records);
-        self.push_to(false, records);
+        if !records.is_empty() {
+            self.push_to(false, records);
+        }
     }
 
     /// Sends own records to the other seats, or to the copies.
@@ -194,7 +207,7 @@ impl Replica {
         let is_nearer = |it: &&Link| {
             it.session.voting && it.is_reachable(self.now) && it.distance < to.distance - to.distance / 4
         };
-        let is_awaited = to.seated && 1 + self.links.iter().filter(is_nearer).count() < self.majority;
+        let is_awaited = self.is_provisional && to.session.is_lasting || to.seated && 1 + self.links.iter().filter(is_nearer).count() < self.majority;
         let time = self.tuning.longest_gathering.min(to.distance / GATHERING_SHARE);
         if is_awaited || time < SHORTEST_GATHERING { Duration::ZERO } else { time }
     }

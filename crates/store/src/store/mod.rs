@@ -37,6 +37,9 @@ const MAJORITY_ALARM: Duration = Duration::from_secs(15);
 const STALL_ALARM: Duration = Duration::from_secs(15);
 /// How long an alarm tells of a repair, so that someone sees it.
 const REPAIR_ALARM: Duration = Duration::from_secs(600);
+const UNMARKED: &str = "most seats of this replica group began on empty disks, which may be mount points, so each write waits for \
+    another holder. If their volumes are late, mount those and restart. If these disks are to stay, stop one seat at a time, \
+    run its `ogv node FOLDER [--data DIR]` once with `--new-disk`, and start it again";
 const OPEN_LOGS: usize = 64;
 const DISK_READS_AT_ONCE: usize = 16;
 
@@ -294,6 +297,7 @@ impl Store {
                         stream: self.stream,
                         random: *random,
                         is_new_disk: *is_new_disk,
+                        is_provisional: !*is_new_disk && catalog.is_provisional(index),
                         incarnations: catalog.incarnations.remove(&index).unwrap_or_default(),
                         streams: catalog.streams.extract_if(.., in_group).collect(),
                         tuning: self.tuning,
@@ -397,6 +401,9 @@ impl Store {
         for replica in state.replicas.values() {
             if replica.has_lacked_majority(MAJORITY_ALARM, self.started.elapsed()) {
                 alarms.push("this node's replica group saves nothing, as most seats are out of its reach; start them, or heal the partition".into());
+            }
+            if replica.awaits_mark() {
+                alarms.push(UNMARKED.into());
             }
             alarms.extend(replica.lost().filter(|&pack| !is_accepted(pack)).map(|Position { stream, number }| {
                 format!("no holder has saved pack {number} of stream {stream:?}; restore from a backup, or accept the loss")

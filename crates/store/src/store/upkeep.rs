@@ -95,6 +95,12 @@ impl Store {
         for stream in Log::list(&*self.disk)? {
             catalog.streams.entry(stream).or_default();
         }
+        let is_empty = catalog.streams.is_empty() && catalog.incarnations.values().all(Vec::is_empty);
+        if is_empty && !self.state.lock().is_new_disk {
+            catalog.began_empty.get_or_insert_default();
+            let (disk, noted) = (self.disk.clone(), catalog.clone());
+            blocking(move || noted.note_beginning(&*disk)).await?;
+        }
         for (&stream, kept) in &mut catalog.streams {
             let log = self.open(stream)?.log;
             kept.end = log.recover(kept.end).await?;
@@ -167,6 +173,9 @@ impl Store {
             catalog.streams.extend(replica.all_kept());
             catalog.incarnations.insert(*group, replica.incarnations().to_vec());
             catalog.closed.extend(replica.closed_at().map(|cut| (*group, cut.clone())));
+            if let Some(lasting) = catalog.began_empty.as_mut().filter(|_| !replica.is_provisional()) {
+                lasting.insert(*group);
+            }
         }
         catalog
     }

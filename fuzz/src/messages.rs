@@ -109,6 +109,7 @@ fn calls(token: &Token) -> Vec<Call> {
         Call::Shards { paths: vec!["d/a".into()], directories: vec!["d".into()] },
         Call::UpTo(token.packs.iter().collect()),
         Call::Everything,
+        Call::Reach,
         Call::Digest,
         Call::Status,
         Call::SetLayout(Box::new(layout(1).sign(&ADMIN))),

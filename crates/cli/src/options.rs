@@ -31,7 +31,10 @@ impl ReadArgs {
     pub async fn aim(&self, client: Client) -> Result<Client> {
         let token = self.after.as_deref().map(str::parse::<Token>).transpose()?;
         match &token {
-            Some(token) => client.observe(token)?,
+            Some(token) => {
+                client.observe(token)?;
+                client.check_reach().await?;
+            }
             None if self.at.as_ref().is_some_and(|at| at.parse::<Token>().is_ok()) => {}
             None => drop(client.latest().await?),
         }

@@ -101,7 +101,6 @@ pub async fn admit(
     }
     head.extensions.insert(Client::from(client.clone()));
     let reach = Reach::of(&guard.node, &head.uri);
-    head.extensions.insert(reach);
     let hang_up: HangUp = head.extensions.remove().expect("every request has a connection");
     let mut response = contained(next.run(Request::from_parts(head, bytes.into()))).await?;
     if !is_write {

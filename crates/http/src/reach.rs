@@ -44,10 +44,7 @@ impl<S: Sync> FromRequestParts<S> for Lister {
     type Rejection = Failure;
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Failure> {
         let Caller(client) = Caller::from_request_parts(parts, state).await?;
-        if parts.extensions.get().is_some_and(|it: &Reach| it.is_in_doubt) {
-            client.latest().await?;
-            client.require_whole_tree().await?;
-        }
+        client.require_whole_tree().await?;
         Ok(Self(client))
     }
 }

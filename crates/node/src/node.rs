@@ -213,7 +213,7 @@ impl Node {
 
     /// Whether it has heard from every replica group within the last second.
     pub fn is_in_touch(&self) -> bool {
-        self.0.feeds.unheard_for(std::time::Duration::from_secs(1)).is_empty()
+        self.0.feeds.is_in_touch()
     }
 
     /// Answers for a key that the caller has proved.

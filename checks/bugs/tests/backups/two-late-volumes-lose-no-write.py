@@ -1,8 +1,6 @@
 """Two of three seats start before their volumes are mounted, and copy from the third. That one goes down, and Ada lands a file.
 Wrong: it is acknowledged, and is gone once the volumes are mounted. Right: it is refused, or it stays. CONTROL=1 keeps the third up."""
 
-# Known issue: If most seats of a group start before their volumes are mounted, while another holder has its packs, they copy from it and take writes. What only they have saved is hidden once their volumes are mounted together. Mount the volumes before the nodes start, or else one at a time, while all the others are ready. [lost work]
-
 from storelab import *
 
 c, late = Cluster(), ("east-1", "west-1")

@@ -1,7 +1,5 @@
-"""An agent's own secret gets into a file's name, and into the message of a rejection.
-Wrong: either is saved, and every reader has the key. Right: both are refused, as in a file's text or a change's message."""
-
-# Known issue: The secret of your own key is saved if it is in a file's name, or in the message of a review, a test or a merge. Revoke that key. [security]
+"""An agent's own secret gets into a file's name, a branch's, a tag's, a label, and the message of each kind of act.
+Wrong: one is saved, and every reader has the key. Right: all are refused, as in a file's text or a change's message."""
 
 from single import *
 
@@ -10,10 +8,27 @@ fill({"a": "a\n"})
 ada, bob = ogv.connect(key=key("ada")), key("bob")
 secret = json.loads(Path(bob).read_text())["secret"]
 ada.start_branch("fix"), ada.on("fix").land(ogv.create("b", "b\n"), message="Add")
-saved = ["review"] * (run("--key", bob, "reject", "fix", "-m", f"KEY={secret}").returncode == 0)
-try:
-    ogv.connect(key=bob).land(ogv.create(f"{secret}.log", "c\n"), message="Add")
-    saved.append("name")
-except ogv.Error:
-    pass
-verdict(not saved, saved)
+words = ("-m", f"KEY={secret}")
+commands = {
+    "rejection": ("reject", "fix", *words),
+    "approval": ("approve", "fix", *words),
+    "merge": ("submit", "fix", *words),
+    "tag's name": ("tag", secret),
+    "tag's message": ("tag", "v1", *words),
+}
+answers = {name: run("--key", bob, *command) for name, command in commands.items()}
+missed = {name: it.stderr for name, it in answers.items() if "your private key" not in it.stderr}
+repo, labelled = ogv.connect(key=bob), ogv.connect(key=bob, labels={"env": secret.upper()})
+calls = {
+    "name": lambda: repo.land(ogv.create(f"{secret}.log", "c\n"), message="Add"),
+    "name on a branch": lambda: repo.on("fix").land(ogv.create(f"logs/{secret}", "c\n"), message="Add"),
+    "move": lambda: repo.land(repo.read("a").move(secret), message="Move"),
+    "branch": lambda: repo.start_branch(secret),
+    "label": lambda: labelled.land(ogv.create("c", "c\n"), message="Add"),
+}
+for name, call in calls.items():
+    try:
+        missed[name] = call()
+    except ogv.Error as error:
+        "your private key" in str(error) or missed.update({name: error})
+verdict(not missed, missed)

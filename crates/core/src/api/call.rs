@@ -99,6 +99,8 @@ pub enum Call {
     Acknowledged,
     /// As `Acknowledged`, and every change with a condition that was pending then must end in time.
     Everything,
+    /// `Incomplete` if the node has lost touch with a group, and otherwise `Done`. It asks no other node.
+    Reach,
     /// Answered by `Reply::Answer`.
     Query(super::Query),
     /// The shard of the file at each path, and of the first files beneath each directory, as far as this node knows now.
@@ -181,7 +183,7 @@ impl Call {
         use Call::*;
         let first = |shard: Option<Shard>| shard.map_or(Aim::Any, Aim::Shard);
         match self {
-            Welcome | Cut | UpTo(_) | Shards { .. } | Find { .. } | Authors { .. } => (Aim::Any, Pace::Quick),
+            Welcome | Cut | Reach | UpTo(_) | Shards { .. } | Find { .. } | Authors { .. } => (Aim::Any, Pace::Quick),
             Save(_) => (Aim::Writer, Pace::Round),
             Latest | Acknowledged | Everything => (Aim::Any, Pace::Round),
             History { target, .. } => (target.aim(), Pace::Sweep),

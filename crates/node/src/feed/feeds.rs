@@ -185,6 +185,11 @@ impl Feeds {
         self.machine.lock().unheard_for(time)
     }
 
+    /// Whether it has had word of every group in the last second.
+    pub fn is_in_touch(&self) -> bool {
+        self.unheard_for(Duration::from_secs(1)).is_empty()
+    }
+
     /// Whether there is another node to hand operations to.
     pub fn has_writers(&self) -> bool {
         !self.machine.lock().routes().writers.is_empty()

@@ -131,6 +131,7 @@ impl Query {
             | Call::Latest
             | Call::Acknowledged
             | Call::Everything
+            | Call::Reach
             | Call::Wait
             | Call::Status
             | Call::Welcome

@@ -205,7 +205,8 @@ impl Service {
         let moment = live.snapshot(&request.token, request.exact && !is_wait).await?;
         let _room = self.room_for(&request.call).await?;
         let reply = match &request.call {
-            Call::Wait => Reply::Done,
+            Call::Reach if !self.feeds.is_in_touch() => Reply::Incomplete,
+            Call::Wait | Call::Reach => Reply::Done,
             Call::Status => Reply::Status(self.status.of_cluster().await),
             Call::Welcome => {
                 let caller = live

@@ -9,7 +9,7 @@ from .decoding import Reader, decode
 from .operations import FormatError, Operation
 
 HEADER = b"ogvbundl\x01"
-GENESIS, UNTIMED, END, PACK = range(4)
+GENESIS, UNTIMED, END, PACK, BASE = range(5)
 
 
 def operations(path: Path) -> Iterator[Operation]:
@@ -23,7 +23,7 @@ def operations(path: Path) -> Iterator[Operation]:
         record = Reader(bundle.take(length))
         if zlib.crc32(record.data) != checksum:
             raise FormatError("a frame is damaged")
-        kind = record.choice(4)
+        kind = record.choice(5)
         if kind == GENESIS:
             yield decode(record.string())
         elif kind in (UNTIMED, PACK):
@@ -31,6 +31,8 @@ def operations(path: Path) -> Iterator[Operation]:
             packs[stream] = number
             yield from map(decode, record.each(record.string))
             _time = record.option(record.number) if kind == PACK else None
+        elif kind == BASE:
+            packs, _name = record.cut(), record.string()
         elif record.cut() == packs:
             return bundle.end()
         else:

@@ -1,7 +1,8 @@
-//! The bundle file: the genesis, whole packs in causal order, and the cut that they make.
+//! The bundle file: the genesis, perhaps a base, whole packs in causal order, and the cut that they make.
 
 use std::fs::File;
 use std::io::{BufReader, BufWriter, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -14,6 +15,10 @@ pub const BUNDLE_FORMAT: u8 = 1;
 /// As many as Linux follows.
 const LINKS: usize = 40;
 const BUFFER_BYTES: usize = 1 << 20;
+/// A length and a checksum.
+const FRAME_HEAD: usize = 8;
+/// The first byte of a [`Record::End`].
+const END: u8 = 2;
 
 #[derive(Serialize, Deserialize)]
 enum Record {
@@ -22,6 +27,16 @@ enum Record {
     Untimed(Position, Cut, Vec<Bytes>),
     End(Cut),
     Pack(Pack),
+    Base(Base),
+}
+
+/// The earlier bundle that one goes on from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Base {
+    /// The packs that are left out.
+    pub cut: Cut,
+    /// Only for messages, as files can be renamed.
+    pub name: String,
 }
 
 /// Adds `pack` to `cut`, if it is its stream's next and `cut` holds what it rests on.
@@ -52,6 +67,13 @@ impl Writer {
         out.write_all(&[BUNDLE_FORMAT])?;
         let mut writer = Self { out, path, cut: Cut::default() };
         writer.write(&Record::Genesis(genesis.bytes.clone()))?;
+        Ok(writer)
+    }
+
+    /// A bundle of only the packs that are beyond `base`.
+    pub fn create_on(path: &Path, genesis: &Signed, base: &Base) -> Result<Self> {
+        let mut writer = Self { cut: base.cut.clone(), ..Self::create(path, genesis)? };
+        writer.write(&Record::Base(base.clone()))?;
         Ok(writer)
     }
 
@@ -94,6 +116,9 @@ fn directory_of(path: &Path) -> &Path {
 /// Yields a bundle's packs. It ends without an error only if the file is whole.
 pub struct Reader {
     pub genesis: Signed,
+    base: Option<Base>,
+    /// What was read in the look for a base.
+    first: Option<Result<Record>>,
     input: BufReader<File>,
     path: PathBuf,
     cut: Cut,
@@ -105,13 +130,36 @@ impl Reader {
         let start = || {
             let mut input = BufReader::with_capacity(BUFFER_BYTES, File::open(path)?);
             let genesis = read_start(&mut input)?;
-            Ok(Self { genesis, input, path: path.into(), cut: Cut::default(), ended: false })
+            let (base, first) = match read_record(&mut input) {
+                Ok(Record::Base(base)) => (Some(base), None),
+                first => (None, Some(first)),
+            };
+            let cut = base.as_ref().map(|base| base.cut.clone()).unwrap_or_default();
+            Ok(Self { genesis, base, first, input, path: path.into(), cut, ended: false })
         };
         start().map_err(|cause| explain(path, cause))
     }
 
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// `None` for a full bundle.
+    pub fn base(&self) -> Option<&Base> {
+        self.base.as_ref()
+    }
+
+    /// The cut that it makes with its base. Only the end of the file is read, so damage before that goes unseen.
+    pub fn end(&self) -> Result<Cut> {
+        read_end(self.input.get_ref()).map_err(|cause| explain(&self.path, cause))
+    }
+
     /// Where the next pack starts.
     pub(crate) fn offset(&mut self) -> Result<u64> {
+        if self.first.take().is_some() {
+            self.input.rewind()?;
+            read_start(&mut self.input)?;
+        }
         Ok(self.input.stream_position()?)
     }
 
@@ -131,13 +179,14 @@ impl Reader {
     }
 
     fn next_pack(&mut self) -> Result<Option<Pack>> {
-        match read_record(&mut self.input)? {
+        match self.first.take().unwrap_or_else(|| read_record(&mut self.input))? {
             Record::Pack(pack) => extend(&mut self.cut, &pack).map(|()| Some(pack)),
             Record::Untimed(position, rests_on, ops) => {
                 let pack = Pack { position, rests_on, ops, time: None };
                 extend(&mut self.cut, &pack).map(|()| Some(pack))
             }
             Record::Genesis(_) => fail!(Corrupt, "it holds a second genesis"),
+            Record::Base(_) => fail!(Corrupt, "it names a base after its start"),
             Record::End(cut) if cut != self.cut => fail!(Corrupt, "it lacks packs that its end lists"),
             Record::End(_) if self.input.read(&mut [0])? > 0 => fail!(Corrupt, "bytes follow its end"),
             Record::End(_) => Ok(None),
@@ -178,6 +227,28 @@ fn read_start(input: &mut impl Read) -> Result<Signed> {
         Record::Genesis(bytes) => Signed::decode(bytes),
         _ => fail!(Corrupt, "it does not start with a genesis"),
     }
+}
+
+/// The last frame is the one whose length reaches just to the end of the file, and whose checksum fits.
+fn read_end(file: &File) -> Result<Cut> {
+    let found = file.metadata()?;
+    if !found.is_file() {
+        fail!(Invalid, "a link of a chain must be a regular file");
+    }
+    for most in [1 << 12, BUFFER_BYTES, FRAME_HEAD + limits::FRAME_BYTES] {
+        let mut tail = vec![0; found.len().min(most as u64) as usize];
+        let start = found.len() - tail.len() as u64;
+        file.read_exact_at(&mut tail, start)?;
+        for frame in (0..tail.len().saturating_sub(FRAME_HEAD)).rev().map(|at| &tail[at..]) {
+            if frame[FRAME_HEAD] == END
+                && frame.starts_with(&((frame.len() - FRAME_HEAD) as u32).to_le_bytes())
+                && let Ok(Record::End(cut)) = read_record(&mut &*frame)
+            {
+                return Ok(cut);
+            }
+        }
+    }
+    fail!(Corrupt, "it is cut short, or its end is damaged")
 }
 
 fn read_record(input: &mut impl Read) -> Result<Record> {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use ogv_core::{Cut, Pack, Position, Result, Signed, StreamId};
 
-use crate::Reader;
+use crate::Chain;
 
 /// What is known of a stream's packs so far.
 #[derive(Default)]
@@ -16,7 +16,8 @@ struct Timed {
 }
 
 /// Each pack once. It reads the bundles to their ends first, so it fails at once if one is damaged.
-pub fn in_log_order(mut readers: Vec<Reader>) -> Result<impl Iterator<Item = Result<Pack>>> {
+pub fn in_log_order(chain: Chain) -> Result<impl Iterator<Item = Result<Pack>>> {
+    let mut readers = chain.links;
     let (mut streams, mut places) = (BTreeMap::<StreamId, Timed>::new(), Vec::new());
     for (file, reader) in readers.iter_mut().enumerate() {
         while let (offset, Some(pack)) = (reader.offset()?, reader.next().transpose()?) {

@@ -1,3 +1,4 @@
+mod chains;
 mod files;
 mod format_2;
 mod replays;

@@ -1,8 +1,8 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use ogv_bundle::{Part, Reader};
-use ogv_core::{Pack, Signed, Sums, fail};
+use ogv_bundle::{Chain, Part};
+use ogv_core::{Pack, Signed, Sums};
 
 use crate::context::Context;
 use crate::output;
@@ -10,7 +10,7 @@ use crate::output;
 /// Compute the digests of bundles, with no server
 ///
 /// It checks every signature and grant, and reduces each file by the plain definition. Several bundles of
-/// one repository count as their union. Temporary files go to TMPDIR.
+/// one repository count as their union, and one that was made with --base needs its whole chain. Temporary files go to TMPDIR.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  ogv replay backup.bundle")]
 pub struct Args {
@@ -25,19 +25,8 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
 
 /// The genesis that the bundles share, and the packs of one after another.
 pub fn open(files: &[PathBuf]) -> Result<(Signed, impl Iterator<Item = ogv_core::Result<Pack>> + use<>)> {
-    let readers = readers(files)?;
-    Ok((readers[0].genesis.clone(), readers.into_iter().flatten()))
-}
-
-/// Opens bundles that must be of one repository.
-pub fn readers(files: &[PathBuf]) -> Result<Vec<Reader>> {
-    let readers = files.iter().map(|file| Reader::open(file)).collect::<Result<Vec<_>, _>>()?;
-    let genesis = readers[0].genesis.clone();
-    if let Some(other) = readers.iter().position(|reader| reader.genesis.id != genesis.id) {
-        let (first, other) = (files[0].display(), files[other].display());
-        fail!(WrongRepository, "{first} and {other} are of different repositories; give them one at a time");
-    }
-    Ok(readers)
+    let chain = Chain::open(files)?;
+    Ok((chain.genesis.clone(), chain.packs()))
 }
 
 pub async fn sums(

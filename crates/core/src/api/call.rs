@@ -183,7 +183,9 @@ impl Call {
         use Call::*;
         let first = |shard: Option<Shard>| shard.map_or(Aim::Any, Aim::Shard);
         match self {
-            Welcome | Cut | Reach | UpTo(_) | Shards { .. } | Find { .. } | Authors { .. } => (Aim::Any, Pace::Quick),
+            Welcome | Cut | Reach | UpTo(_) | Shards { .. } | Find { .. } | Authors { .. } => {
+                (Aim::Any, Pace::Quick)
+            }
             Save(_) => (Aim::Writer, Pace::Round),
             Latest | Acknowledged | Everything => (Aim::Any, Pace::Round),
             History { target, .. } => (target.aim(), Pace::Sweep),

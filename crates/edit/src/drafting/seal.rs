@@ -6,8 +6,8 @@ use std::sync::OnceLock;
 use ogv_core::api::{Ack, Submission};
 use ogv_core::branch::series_nonce;
 use ogv_core::{
-    Body, Cut, Edit, EditId, FileId, Level, NONCE_LABEL, OpId, Operation, PublicKey, Receipt, RepoPath, Result,
-    SecretKey, Shard, Signed, fail, limits,
+    Body, Cut, Edit, EditId, FileId, Level, NONCE_LABEL, OpId, Operation, PublicKey, Receipt, RepoPath,
+    Result, SecretKey, Shard, Signed, fail, limits,
 };
 
 use crate::OwnKey;

@@ -80,7 +80,7 @@ impl World {
         let mut bundle = ogv_bundle::Writer::create(&path, &genesis).unwrap();
         packs.into_iter().for_each(|pack| bundle.add(pack).unwrap());
         bundle.finish().unwrap();
-        let server = TestServer::found(Origin::Bundle(path), self.server.admin.clone()).await.unwrap();
+        let server = TestServer::found(Origin::Bundles(vec![path]), self.server.admin.clone()).await.unwrap();
         Self::of(self.repo.clone(), server, dir).await
     }
 

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
-use ogv_bundle::{Part, Reader, replay};
+use ogv_bundle::{Chain, Part, replay};
 use ogv_core::{
-    Body, ClusterId, Hash, Layout, Operation, Pack, Placement, SecretKey, Signed, StreamId, fail,
+    Body, ClusterId, Cut, Hash, Layout, Operation, Pack, Placement, SecretKey, Signed, StreamId, fail,
 };
 use ogv_disk::{RealDisk, blocking};
 use ogv_net::Authority;
@@ -24,7 +24,8 @@ const DRAFT: &str = "unfinished";
 pub enum Origin {
     /// A new repository, whose first admin has this name.
     New(String),
-    Bundle(PathBuf),
+    /// A full backup, and any that go on from it.
+    Bundles(Vec<PathBuf>),
 }
 
 pub struct Founding {
@@ -103,7 +104,7 @@ async fn build(
             genesis.check_limits()?;
             layout.genesis = genesis.sign(&key)?.bytes;
         }
-        Origin::Bundle(bundle) => restore(&path.join(NODES), &mut layout, &bundle).await?,
+        Origin::Bundles(files) => restore(&path.join(NODES), &mut layout, &files).await?,
     }
     layout.set_outlive(outlive);
     // After a restore this key may not be the first admin's. The nodes then ask for `ogv cluster upgrade`.
@@ -125,9 +126,10 @@ async fn build(
 
 /// Gives each stream, as it is, to the holders of one group. The same pass replays the bundle, so that no
 /// node starts on operations that admission would have refused.
-async fn restore(nodes: &Path, layout: &mut Layout, bundle: &Path) -> Result<()> {
-    let reader = Reader::open(bundle)?;
-    let genesis = reader.genesis.clone();
+async fn restore(nodes: &Path, layout: &mut Layout, files: &[PathBuf]) -> Result<()> {
+    let chain = Chain::open(files)?;
+    chain.require_one_line()?;
+    let genesis = chain.genesis.clone();
     let mut restorers = Vec::new();
     for id in layout.ids() {
         let directory = nodes.join(&layout.node(id).name).join(super::DATA);
@@ -137,8 +139,13 @@ async fn restore(nodes: &Path, layout: &mut Layout, bundle: &Path) -> Result<()>
     layout.genesis = genesis.bytes.clone();
     let (groups, mut adopted) = (layout.groups.clone(), BTreeSet::<(StreamId, u16)>::new());
     let copied = blocking(move || {
+        let mut given = Cut::default();
         let copy = |pack: ogv_core::Result<Pack>| {
             let pack = pack?;
+            if given.contains(pack.position) {
+                return Ok(pack);
+            }
+            given.add(pack.position);
             let group = (pack.position.stream.0 % groups.len() as u64) as u16;
             adopted.insert((pack.position.stream, group));
             groups[usize::from(group)]
@@ -146,7 +153,7 @@ async fn restore(nodes: &Path, layout: &mut Layout, bundle: &Path) -> Result<()>
                 .try_for_each(|id| restorers[usize::from(id.0)].add(&pack))?;
             Ok(pack)
         };
-        replay(&genesis, reader.map(copy), Part::WHOLE).map(|_| (restorers, adopted))
+        replay(&genesis, chain.packs().map(copy), Part::WHOLE).map(|_| (restorers, adopted))
     });
     let (restorers, adopted) = copied.await?;
     for restorer in restorers {

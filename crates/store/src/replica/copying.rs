@@ -227,7 +227,10 @@ impl Replica {
             self.note_change(id);
             if id == self.own.stream {
                 self.push_to(true, records);
-            } else if due.is_empty() || !self.is_provisional && self.links.iter().any(|it| it.seated && it.session.is_provisional()) {
+            } else if due.is_empty()
+                || !self.is_provisional
+                    && self.links.iter().any(|it| it.seated && it.session.is_provisional())
+            {
                 self.report_to_all_now();
             }
             self.settle(id, 0);

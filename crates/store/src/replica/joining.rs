@@ -227,12 +227,9 @@ impl Replica {
             self.settle_all();
             self.report_to_all_now();
         }
-        while self
-            .standing
-            .unconfirmed
-            .last()
-            .is_some_and(|&last| needed(&self.given_up, last).number <= self.voted(last.stream).min(self.secured(last.stream)))
-        {
+        while self.standing.unconfirmed.last().is_some_and(|&last| {
+            needed(&self.given_up, last).number <= self.voted(last.stream).min(self.secured(last.stream))
+        }) {
             self.standing.unconfirmed.pop();
         }
         let awaits_others = self.awaits_copies() || !self.is_founded;

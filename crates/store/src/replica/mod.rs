@@ -192,7 +192,8 @@ pub struct Start<'a> {
 
 impl Replica {
     pub fn new(now: Duration, start: Start) -> Self {
-        let Start { group, stream, random, is_new_disk, is_provisional, incarnations, streams, tuning } = start;
+        let Start { group, stream, random, is_new_disk, is_provisional, incarnations, streams, tuning } =
+            start;
         let me = group.holders().position(|id| id == stream.writer()).expect("only a holder has a replica");
         let mut replica = Self {
             me,

@@ -40,7 +40,10 @@ impl Replica {
     /// Whether a new pack can get onto a lasting disk.
     pub(super) fn can_secure(&self, now: Duration) -> bool {
         !self.is_provisional
-            || self.links.iter().any(|it| it.session.is_lasting && it.is_reachable(now) && !it.session.is_full)
+            || self
+                .links
+                .iter()
+                .any(|it| it.session.is_lasting && it.is_reachable(now) && !it.session.is_full)
     }
 
     pub(super) fn review_provisional(&mut self) {

@@ -43,8 +43,16 @@ fn report(generation: u64, held: u64) -> Report {
 fn ready() -> Replica {
     let group = &Group { seats: (0..3).map(NodeId).collect(), copies: Vec::new(), retired: false };
     let (incarnations, streams, tuning) = Default::default();
-    let start =
-        Start { group, stream: stream_of(0), random: 0, is_new_disk: true, is_provisional: false, incarnations, streams, tuning };
+    let start = Start {
+        group,
+        stream: stream_of(0),
+        random: 0,
+        is_new_disk: true,
+        is_provisional: false,
+        incarnations,
+        streams,
+        tuning,
+    };
     let mut replica = Replica::new(Duration::ZERO, start);
     for output in replica.step(TICK, Input::Tick) {
         if let Output::Tell { call, .. } = output {

@@ -33,7 +33,14 @@ pub struct Own {
 
 impl Own {
     pub fn new(stream: StreamId) -> Self {
-        Self { stream, unsaved: VecDeque::new(), unsaved_bytes: 0, passed_on: 0, publishers: 0, last_published: 0 }
+        Self {
+            stream,
+            unsaved: VecDeque::new(),
+            unsaved_bytes: 0,
+            passed_on: 0,
+            publishers: 0,
+            last_published: 0,
+        }
     }
 }
 
@@ -207,7 +214,8 @@ impl Replica {
         let is_nearer = |it: &&Link| {
             it.session.voting && it.is_reachable(self.now) && it.distance < to.distance - to.distance / 4
         };
-        let is_awaited = self.is_provisional && to.session.is_lasting || to.seated && 1 + self.links.iter().filter(is_nearer).count() < self.majority;
+        let is_awaited = self.is_provisional && to.session.is_lasting
+            || to.seated && 1 + self.links.iter().filter(is_nearer).count() < self.majority;
         let time = self.tuning.longest_gathering.min(to.distance / GATHERING_SHARE);
         if is_awaited || time < SHORTEST_GATHERING { Duration::ZERO } else { time }
     }

@@ -51,7 +51,8 @@ async fn start_unmounted(group: &mut Group, late: &[u16]) -> Vec<MemoryDisk> {
 
 #[tokio::test(start_paused = true)]
 async fn what_seats_on_mount_points_acknowledge_outlasts_the_mount() {
-    let shapes = [(3, 0, &[0, 1][..]), (3, 1, &[0, 1, 2]), (3, 2, &[0, 1, 2, 3]), (2, 1, &[0, 1]), (1, 1, &[0])];
+    let shapes =
+        [(3, 0, &[0, 1][..]), (3, 1, &[0, 1, 2]), (3, 2, &[0, 1, 2, 3]), (2, 1, &[0, 1]), (1, 1, &[0])];
     for (seed, (seats, copies, late)) in (0..20).flat_map(|seed| shapes.map(|shape| (seed, shape))) {
         let (mut group, lasting) = (Group::new(seed, seats, copies).await, seats + copies - 1);
         group.save(0, 3).await;
@@ -79,7 +80,9 @@ async fn what_seats_on_mount_points_acknowledge_outlasts_the_mount() {
             group.disks[usize::from(node)] = volume;
         }
         (0..=lasting).for_each(|node| group.start(node));
-        group.until("all is back", |it| acknowledged.iter().all(|pack| it.store(0).frontier().contains(*pack))).await;
+        group
+            .until("all is back", |it| acknowledged.iter().all(|pack| it.store(0).frontier().contains(*pack)))
+            .await;
         group.assert_holds(0, acknowledged).await;
     }
 }

@@ -73,7 +73,7 @@ fn new_packs<'a>(
     files: &[PathBuf],
     present: &'a Cut,
 ) -> Result<impl Iterator<Item = ogv_core::Result<Pack>> + use<'a>> {
-    let packs = ogv_bundle::in_log_order(replay::readers(files)?)?;
+    let packs = ogv_bundle::in_log_order(ogv_bundle::Chain::open(files)?)?;
     Ok(packs.filter(|pack| !pack.as_ref().is_ok_and(|pack| present.contains(pack.position))))
 }
 

@@ -16,7 +16,9 @@ use crate::options::ReadArgs;
 ///
 /// To make a new repository of a backup, give it to `serve` or `cluster up` as --restore.
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  ogv bundle export backup.bundle && ogv replay backup.bundle")]
+#[command(
+    after_help = "Examples:\n  ogv bundle export backup.bundle && ogv replay backup.bundle\n  ogv bundle export later.bundle --base backup.bundle"
+)]
 pub struct Args {
     #[command(subcommand)]
     command: Command,
@@ -27,6 +29,9 @@ enum Command {
     /// Write every operation to a file, which replaces an older one only when it is whole and has all of that
     Export {
         file: PathBuf,
+        /// Write only what this earlier backup, with those that it goes on from, lacks
+        #[arg(long, value_name = "EARLIER")]
+        base: Option<PathBuf>,
         /// Replace the file even if it has operations that this export lacks
         #[arg(long)]
         force: bool,
@@ -45,8 +50,15 @@ enum Command {
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     match args.command {
-        Command::Export { file, force, read } => {
-            export::run(&cx.read_everything(&read).await?.snapshot().await?, &file, force, cx).await
+        Command::Export { file, base, force, read } => {
+            export::run(
+                &cx.read_everything(&read).await?.snapshot().await?,
+                &file,
+                base.as_deref(),
+                force,
+                cx,
+            )
+            .await
         }
         Command::Import { files, override_rules } => {
             import::run(&cx.connect_latest().await?, &files, override_rules, cx).await

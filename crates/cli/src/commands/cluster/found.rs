@@ -16,9 +16,12 @@ pub struct FirstRun {
     /// Your name, as the first admin [default: $USER]
     #[arg(long, conflicts_with = "restore")]
     name: Option<String>,
-    /// Start from a bundle, with its history, keys and tags
+    /// Start from a bundle, with its history, keys and tags; name the rest of a chain after it
     #[arg(long, value_name = "FILE")]
-    restore: Option<PathBuf>,
+    restore: Vec<PathBuf>,
+    /// Several values of the option itself would swallow the directory in `--restore FILE DIR`.
+    #[arg(hide = true, requires = "restore", value_name = "FILE")]
+    rest_of_chain: Vec<PathBuf>,
     /// With global placement on two regions, what an acknowledged write must outlive
     #[arg(long, value_parser = super::outlive::choices(), default_value = "region")]
     outlive: ogv_core::Outlive,
@@ -32,7 +35,7 @@ pub fn placements() -> impl TypedValueParser<Value = Placement> {
 impl FirstRun {
     /// The cluster in `dir`, unless this is a first run. A restore always is, and never replaces data.
     pub fn existing(&self, dir: &Path) -> Result<Option<ClusterDir>> {
-        (self.restore.is_none() && ClusterDir::exists(dir)).then(|| ClusterDir::open(dir)).transpose()
+        (self.restore.is_empty() && ClusterDir::exists(dir)).then(|| ClusterDir::open(dir)).transpose()
     }
 
     pub async fn found(
@@ -44,10 +47,11 @@ impl FirstRun {
         cx: &Context,
     ) -> Result<ClusterDir> {
         let user = || std::env::var("USER").ok().filter(|name| !name.is_empty());
-        let mut bar = self.restore.is_some().then(|| output::progress("Checking and restoring the bundle"));
-        let origin = match self.restore {
-            Some(bundle) => Origin::Bundle(bundle),
-            None => Origin::New(self.name.or_else(user).unwrap_or("admin".into())),
+        let mut bar =
+            (!self.restore.is_empty()).then(|| output::progress("Checking and restoring the bundle"));
+        let origin = match self.restore.is_empty() {
+            false => Origin::Bundles([self.restore, self.rest_of_chain].concat()),
+            true => Origin::New(self.name.or_else(user).unwrap_or("admin".into())),
         };
         let cluster = ClusterDir::found(
             dir,

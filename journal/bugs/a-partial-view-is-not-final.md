@@ -9,6 +9,7 @@ Area: Watches and history
 | A release line was `not_found` beside a node that was cut off | Its tag was sought at the session's token, which an exact read does not move | It is sought at the read's own cut |
 | `not_found` after an incomplete `latest` | The warning did not change the error | Each front end passes its error through `doubting` |
 | A list in a partition passed for the whole tree, and HTTP answered 404 | Only errors were doubted, and HTTP has no session | Lists go through `require_whole_tree`. HTTP asks for `latest` only while its node is out of touch with a group, so a calm read pays no round trip. |
+| `ls --after`, and a list in a session from before the partition, still passed for the whole tree | Only `latest` set the doubt | A list, and any command with `--after`, asks its node whether that is in touch. That call goes to no other node, and HTTP's lists use it too. |
 | A log since a token repeated an edit | It lists an operation's earliest copy, which can be saved last | It leaves out what counts in that token, at the cost of one more look-up for each page |
 | Two tags of one name both succeeded | Nodes differ on which is first while a link is down | The node saves, then asks for all that is acknowledged, and fails on a rival. That is one more round trip. |
 | A watch could miss a notice | A damaged catalog gave no key for a grant | That is an error, and the mailbox closes |

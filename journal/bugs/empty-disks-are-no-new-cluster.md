@@ -28,5 +28,4 @@ the group's first write, a leaf that did not wait for its hub's note, a read-onl
 
 **Cost.** One more step when a machine is set up.
 
-**What is left.** Seats on their mount points beside a holder that has the packs copy from it, as lost disks do. Mounting most seats' volumes after that is putting back old disks, and loses what only they have saved (`two-late-volumes-lose-no-write.py`).
-Leaves that a rebalance seats while they run on their mount points found their group with no mark, and its packs then raise the alarm of a loss. To ask for marks in both cases would end that, and a lost region would then need a person.
+**What was left.** Seats on their mount points beside a holder that has the packs copied from it, and then saved writes alone. [That has a page of its own](late-volumes-lose-no-write.md).

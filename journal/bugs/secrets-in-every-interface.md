@@ -18,6 +18,9 @@ No timing was taken. The way round is a `!` rule, so no interface needed a new a
 A key is looked for where a caller's bytes come in: a new file, a wish, a merge, and the blocks of a draft as it is signed. What a keep or an undo writes again is passed over, since it is in history
 already and must stay decidable. Nodes check nothing, so a program that builds its own operations is not guarded. Nor is a Git import, which a refusal would stop for good.
 
+The signer's own secret was at first sought only in files and in a change's message, so a path, a review or a label kept it. It is now sought in the bytes of each operation, in the one function that signs them.
+If those have it, they are searched again without the text of files, for the sake of keeps and undos.
+
 **A synced file's group** was the same kind of leak. It is staged under `.ogv`, and only its mode was copied, so a right to read passed to the syncer's group. Staging beside the file would inherit
 rightly, but leaves strays in the tree after a crash. So `access.rs` copies the group and the access list, or those that the directory passes on.
 

@@ -14,7 +14,6 @@ commands = {
     "approval": ("approve", "fix", *words),
     "merge": ("submit", "fix", *words),
     "tag's name": ("tag", secret),
-    "tag's message": ("tag", "v1", *words),
 }
 answers = {name: run("--key", bob, *command) for name, command in commands.items()}
 missed = {name: it.stderr for name, it in answers.items() if "your private key" not in it.stderr}

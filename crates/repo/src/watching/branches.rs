@@ -262,7 +262,13 @@ impl Snapshot {
             && (old.status, old.at.facts().last_work) != (new.status, new.at.facts().last_work);
         let last = new.merges.iter().find(|it| has_ended_anew && Some(it.change) == new.merged_as);
         for merged in merges.iter().copied().filter(|it| Some(*it) != last).chain(last) {
-            let event = if new.status == BranchStatus::Held && Some(merged) == last { Held } else { Merged };
+            let status =
+                if Some(merged) == last { new.status } else { self.status_of_merge(merged.change).await? };
+            let event = match status {
+                BranchStatus::Closed => continue,
+                BranchStatus::Held => Held,
+                _ => Merged,
+            };
             let state = hash_of_state(merged.merge.works.iter().copied());
             found.push((event, Some(state), Some((merged.change, merged.author)), None));
         }

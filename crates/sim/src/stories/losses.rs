@@ -179,6 +179,34 @@ fn a_lost_region_takes_only_what_it_had_not_copied_out() {
 }
 
 #[test]
+fn late_volumes_hide_no_acknowledged_write() {
+    for (nodes, placement) in [(3, Placement::Global), (9, Placement::Regional)] {
+        let (mut world, clients) = cluster(nodes, 3, placement, |_| {});
+        world.create(0, &clients[0], "before");
+        world.run_for(2000);
+        let holders = Vec::from_iter(world.layout().groups[0].holders().map(|node| node.0));
+        let (late, others) = holders.split_at(if placement == Placement::Global { 2 } else { 3 });
+        world.snapshot(late);
+        world.restart_on(late, |world, node| {
+            world.machine(node).harm = Some(crate::world::Harm::Forgot);
+            MemoryDisk::new(node.0.into())
+        });
+        world.await_alarm("began on empty disks");
+        world.converge().unwrap();
+        let writer = fresh(&clients[0]).on_node(NodeId(late[0]));
+        world.create(0, &writer, "meanwhile");
+
+        others.iter().for_each(|&node| world.cut_power(NodeId(node)).unwrap());
+        let refusal = world.refusal_of_a_write(&clients[0]);
+        assert!(refusal.contains("began on empty disks"), "{refusal}");
+        world.restart_on(late, |world, node| world.machine(node).backup.clone());
+        world.mend().unwrap();
+        world.converge().unwrap();
+        assert_eq!(world.present(&clients, &["before", "meanwhile"]), ["before", "meanwhile"]);
+    }
+}
+
+#[test]
 fn a_full_disk_refuses_writes_by_name_and_goes_on_reading() {
     let (mut world, clients) = cluster(1, 1, Placement::Global, |_| {});
     world.create(0, &clients[0], "kept");

@@ -1,0 +1,24 @@
+# Mounting two late volumes hid what their seats had saved
+
+Area: Backups
+
+**Found by** a tester of storage. Two seats of three started on their mount points and copied from the third. That one went down, they acknowledged a write, and the volumes were mounted over it.
+
+**Cause.** Nothing tells a mount point from a disk that replaces a lost one. And an old disk that starts beside another old disk cannot know that either had a successor.
+
+**Fix.** A disk that began empty and unmarked is provisional, and says so in its reports. While most seats are, a pack enters a frontier only once some other disk has synced it, be that a seat's or a copy's. An admin's mark ends that.
+Votes are unchanged: the rule holds back only the announcement, which is what acknowledgements, views and tokens follow. Copies take only packs that are saved, so a rule in the votes would have needed a second kind of "saved".
+
+| Option | Why not |
+|---|---|
+| Take no writes until an admin marks the disks | It is as safe, and less code. But a lost region could not write until a person came. |
+| Let the third holder tell a returning disk that it has had a successor | That holder is down in just the case that matters, and the write is hidden all the same. |
+| Note the newest disk in the node's folder | The same, and a fresh or read-only folder has no note. |
+| Keep every unmarked disk provisional, even one that came alone | It also covers two seats that start on their mount points weeks apart. But a group whose disks have all been replaced in turn, as is usual, would stop. |
+
+**Cost.** Until the marks, the group cannot lose its last older holder without stopping, and a region that was replaced writes at the distance of another. A sound group pays nothing.
+
+**What is left.** Seats that start on mount points in turn, each after the last is `ready`, are replaced disks. To mount most of those at once is to put back several old disks.
+Leaves that a rebalance seats while they run on mount points still found their group with no mark.
+
+**Test.** `checks/bugs/tests/backups/two-late-volumes-lose-no-write.py`; `crates/store/tests/store/founding.rs`, for five shapes of group; and the simulator's story `late_volumes_hide_no_acknowledged_write`.

@@ -29,3 +29,5 @@ The whole hunk was meant to make a keep right with no more code. It did not, in 
 
 - On a branch a keep merges three ways by lines. It is now given the stuck edit's whole text.
 - On main a keep spares what was written after the rival. That is now refused.
+
+A later tester found that every interface still advised `--all` if both versions only added lines. That is a blend, and agents do as they are told. The advice now heeds the rules.

@@ -132,6 +132,15 @@ def kept_against_merges(path, top):
 
 
 @scene
+def suggested(path, top):
+    on = branch_of(bob, "advice")
+    on.land(on.read(path).write(END), message="End"), held(path, top), bob.latest()
+    advice = [ada.conflicts(path)[0].suggested, on.conflicts()[0].suggested]
+    advice += [it["suggested"] for it in cli("conflicts", path)["conflicts"]]
+    return lambda now: advice == ["keep"] * 3 and 'keep="all"' not in Mcp()("conflicts", path=path)
+
+
+@scene
 def dropped(path, top):
     ada.decide(held(path, top), drop=True)
     return lambda now: now == TOP and not ada.conflicts(path)

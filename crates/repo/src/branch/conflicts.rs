@@ -160,7 +160,7 @@ impl Snapshot {
         Box::pin(contest.name_other_files(&mut contenders)).await?;
         let id = conflict_id(contest.at.name(), contest.id);
         let seen = Seen::outline(id, contest.at.token().clone(), contest.id);
-        Ok(Conflict {
+        self.suggesting_no_blend(Conflict {
             id,
             kind,
             file: contest.id,
@@ -174,6 +174,7 @@ impl Snapshot {
             suggested,
             seen: if has_sides { seen.with_sight(Sight::File) } else { seen },
         })
+        .await
     }
 }
 

@@ -293,7 +293,8 @@ impl Snapshot {
             view.conflict(id).into_iter().flat_map(|it| &it.contenders).map(|it| view.source(it.source))
         });
         let authors = self.authors(Vec::from_iter(contenders.map(|source| source.author))).await?;
-        Ok(Reporter { id, files, count, authors: &authors, reading: None, operations: None }.report(seen))
+        let reporter = Reporter { id, files, count, authors: &authors, reading: None, operations: None };
+        self.suggesting_no_blend(reporter.report(seen)).await
     }
 
     /// Whether a held change deletes all of some files, and they are just as they were created.
@@ -409,7 +410,8 @@ impl Snapshot {
             futures::try_join!(self.authors(grants), self.operations_for(reading, ops))?;
         let files = Vec::from_iter(case.files().map(|(view, _)| view));
         let (id, count, operations) = (reading.id, files.len(), has_sides.then_some(&operations));
-        Ok(Reporter { id, files, count, authors: &authors, reading: Some(reading), operations }.report(seen))
+        let reporter = Reporter { id, files, count, authors: &authors, reading: Some(reading), operations };
+        self.suggesting_no_blend(reporter.report(seen)).await
     }
 
     pub(crate) async fn as_seen(&self, seen: &Seen) -> Result<Arc<Reading>> {

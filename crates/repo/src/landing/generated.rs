@@ -7,7 +7,7 @@ use ogv_core::{Conflict, FileView, RepoPath, Result, Wanted, fail};
 use ogv_edit::{Case, Decision, Draft, later_writers};
 
 use crate::rules::GENERATE_AGAIN;
-use crate::{Landed, Left, Plan, Snapshot};
+use crate::{Landed, Left, Plan, Snapshot, Suggested};
 
 impl Snapshot {
     /// By the rules that this session read last.
@@ -71,6 +71,17 @@ impl Snapshot {
             }
         }
         Ok(())
+    }
+
+    /// To keep all sides of such a file would blend them, even if they only add lines.
+    pub(crate) async fn suggesting_no_blend(&self, mut conflict: crate::Conflict) -> Result<crate::Conflict> {
+        if conflict.suggested == Suggested::All {
+            Box::pin(self.know_rules_for_edits()).await?;
+            if conflict.paths.iter().any(|path| self.is_generated(path)) {
+                conflict.suggested = Suggested::Keep;
+            }
+        }
+        Ok(conflict)
     }
 
     /// Tells the author of a held edit of such a file what to do, since no merge of it would be right.

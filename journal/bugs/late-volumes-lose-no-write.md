@@ -18,6 +18,8 @@ Votes are unchanged: the rule holds back only the announcement, which is what ac
 
 **Cost.** Until the marks, the group cannot lose its last older holder without stopping, and a region that was replaced writes at the distance of another. A sound group pays nothing.
 
+An older test replaces one of two regions, loses the other, and expects `cluster outlive machine` to let the first write. That command accepts just this risk, so seats that are running take it as a mark.
+
 **What is left.** Seats that start on mount points in turn, each after the last is `ready`, are replaced disks. To mount most of those at once is to put back several old disks.
 Leaves that a rebalance seats while they run on mount points still found their group with no mark.
 

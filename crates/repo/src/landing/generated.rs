@@ -6,8 +6,9 @@ use ogv_core::api::Target;
 use ogv_core::{Conflict, FileView, RepoPath, Result, Wanted, fail};
 use ogv_edit::{Case, Decision, Draft, later_writers};
 
+use crate::report::{self, Suggested};
 use crate::rules::GENERATE_AGAIN;
-use crate::{Landed, Left, Plan, Snapshot, Suggested};
+use crate::{Landed, Left, Plan, Snapshot};
 
 impl Snapshot {
     /// By the rules that this session read last.
@@ -74,7 +75,10 @@ impl Snapshot {
     }
 
     /// To keep all sides of such a file would blend them, even if they only add lines.
-    pub(crate) async fn suggesting_no_blend(&self, mut conflict: crate::Conflict) -> Result<crate::Conflict> {
+    pub(crate) async fn suggesting_no_blend(
+        &self,
+        mut conflict: report::Conflict,
+    ) -> Result<report::Conflict> {
         if conflict.suggested == Suggested::All {
             Box::pin(self.know_rules_for_edits()).await?;
             if conflict.paths.iter().any(|path| self.is_generated(path)) {

@@ -52,7 +52,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn end_provisional(&mut self) {
+    pub fn end_provisional(&mut self) {
         if std::mem::take(&mut self.is_provisional) {
             self.settle_unannounced();
             self.report_to_all_now();

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ogv_core::api::Health;
-use ogv_core::{Code, Cut, Error, Layout, NodeId, Position, Result, StreamId, fail};
+use ogv_core::{Code, Cut, Error, Layout, NodeId, Outlive, Position, Result, StreamId, fail};
 use ogv_disk::Disk;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
@@ -274,6 +274,15 @@ impl Store {
         // No pack is being sealed as its group is retired.
         let _packer = self.packer.lock();
         let mut state = self.state.lock();
+        // An admin has just let these seats write with no other region, and so accepts that only their disks have the packs.
+        if self.has_been_current.load(Ordering::SeqCst) && layout.outlive() == Outlive::Machine {
+            let State { replicas, abroad: awaited, .. } = &mut *state;
+            for (_, replica) in
+                replicas.iter_mut().filter(|(group, _)| !awaited[usize::from(**group)].is_empty())
+            {
+                replica.end_provisional();
+            }
+        }
         (state.abroad, state.layout) = (layout.awaited_holders(), layout);
         self.join_groups(&mut state);
     }

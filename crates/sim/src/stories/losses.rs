@@ -197,12 +197,19 @@ fn late_volumes_hide_no_acknowledged_write() {
         world.create(0, &writer, "meanwhile");
 
         others.iter().for_each(|&node| world.cut_power(NodeId(node)).unwrap());
-        let refusal = world.refusal_of_a_write(&clients[0]);
-        assert!(refusal.contains("began on empty disks"), "{refusal}");
+        let mut acknowledged = vec!["before", "meanwhile"];
+        if placement == Placement::Global {
+            let refusal = world.refusal_of_a_write(&clients[0]);
+            assert!(refusal.contains("began on empty disks"), "{refusal}");
+        } else {
+            // Another region's group takes it.
+            world.create(0, &fresh(&clients[0]), "alone");
+            acknowledged.push("alone");
+        }
         world.restart_on(late, |world, node| world.machine(node).backup.clone());
         world.mend().unwrap();
         world.converge().unwrap();
-        assert_eq!(world.present(&clients, &["before", "meanwhile"]), ["before", "meanwhile"]);
+        assert_eq!(world.present(&clients, &acknowledged), acknowledged);
     }
 }
 

@@ -5,6 +5,7 @@
 //! runs unchanged in the simulator. [`Tls`] and [`Acceptor`] are the real network.
 
 mod activity;
+mod apart;
 mod budget;
 mod certificates;
 mod connection;
@@ -22,6 +23,7 @@ mod tls;
 mod tuning;
 mod url;
 
+pub use apart::Apart;
 pub use budget::{Budget, Lease, Need};
 pub use certificates::{Authority, Identity, Pin};
 pub use connection::{Connection, Gate, Network, Receiver, Sender};

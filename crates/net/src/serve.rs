@@ -18,7 +18,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use crate::activity::Activity;
 use crate::rpc::{ALIVE, BODY_BYTES, HEARTBEAT, RECEIVING};
 use crate::tuning::*;
-use crate::{Connection, Gate, Receiver, Sender};
+use crate::{Apart, Connection, Gate, Receiver, Sender};
 
 /// An answer, which holds its request's part of the budget until it is written.
 type Answer = (u64, Bytes, Option<OwnedSemaphorePermit>);
@@ -139,18 +139,18 @@ where
         };
         let debt = Debt { shared: shared.clone(), number, permit: Some(permit), paid: false };
         let work = Box::pin(handler(request, Caller { shared, number }));
-        waiting.0.push_back(Request { work, answer: Poll::Pending, debt });
+        waiting.0.push_back((work, debt));
     }
 }
 
 struct Request {
-    work: BoxFuture<'static, Bytes>,
+    work: Apart<BoxFuture<'static, Bytes>>,
     answer: Poll<Bytes>,
     debt: Debt,
 }
 
 /// Requests that have been read and not started. Bounded by the budget.
-struct Waiting(VecDeque<Request>);
+struct Waiting(VecDeque<(BoxFuture<'static, Bytes>, Debt)>);
 
 impl Waiting {
     fn start(&mut self, most: usize, shared: &Shared) {
@@ -159,8 +159,11 @@ impl Waiting {
         // On a quiet one, requests begin in order, and most end with no task of their own.
         let is_busy = left > BATCH || shared.in_hand() > BUSY_CALLS;
         while left > 0 {
-            let mut batch = Vec::from_iter(self.0.drain(..BATCH.min(left)));
-            left -= batch.len();
+            let count = BATCH.min(left);
+            let begin =
+                |(work, debt)| Request { work: Apart::among(count, work), answer: Poll::Pending, debt };
+            let mut batch = Vec::from_iter(self.0.drain(..count).map(begin));
+            left -= count;
             if is_busy || poll_together(&mut batch, &mut Context::from_waker(Waker::noop())).is_pending() {
                 tokio::spawn(poll_fn(move |cx| poll_together(&mut batch, cx)));
             }
@@ -170,7 +173,7 @@ impl Waiting {
 
 /// Requests that came together mostly wait for the same things, so they share a task and its wake-ups.
 fn poll_together(batch: &mut Vec<Request>, cx: &mut Context) -> Poll<()> {
-    batch.iter_mut().for_each(|request| request.answer = request.work.as_mut().poll(cx));
+    batch.iter_mut().for_each(|request| request.answer = request.work.poll_unpin(cx));
     // Only now, since no other thread can take a task that this one wakes until this one rests.
     for Request { answer, debt, .. } in batch.extract_if(.., |request| request.answer.is_ready()) {
         _ = answer.map(|answer| debt.pay(answer));

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, FutureExt, OptionFuture, join_all};
 use ogv_core::{NodeId, Result};
-use ogv_net::hedged_by;
+use ogv_net::{Apart, hedged_by};
 use serde::de::DeserializeOwned;
 
 use crate::cluster::message::PeerCall;
@@ -53,7 +53,8 @@ impl Peers {
             let rest = route.get(1..).unwrap_or_default();
             by_node.entry(route.first().copied()).or_default().push((rest, items));
         }
-        Box::pin(join_all(by_node.into_iter().map(move |(next, rest)| async move {
+        let count = by_node.len();
+        let calls = by_node.into_iter().map(move |(next, rest)| async move {
             let mut items = Vec::from_iter(rest.iter().flat_map(|(_, items)| items.iter().copied()));
             items.sort_unstable();
             // That node, and then whoever comes after it for each item.
@@ -70,7 +71,9 @@ impl Peers {
             });
             let outcome = outcome.await;
             (items, outcome)
-        })))
+        });
+        // When nodes are slow, each of these branches out along the rest of its routes, to hundreds of calls in all.
+        Box::pin(join_all(calls.map(|call| Apart::among(count, Box::pin(call)))))
     }
 }
 

@@ -12,8 +12,9 @@ use tikv_jemallocator::Jemalloc;
 /// another has freed meanwhile. The variable `_RJEM_MALLOC_CONF` overrides these.
 // SAFETY: jemalloc reads this symbol as a pointer to a C string, which it is.
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static SETTINGS: &[u8; 99] =
-    b"thp:always,metadata_thp:auto,dirty_decay_ms:30000,narenas:4,tcache_max:65536,cache_oblivious:false\0";
+static SETTINGS: &[u8; 150] =
+    b"thp:always,metadata_thp:auto,dirty_decay_ms:30000,narenas:4,tcache_max:65536,\
+    cache_oblivious:false,slab_sizes:1-14336:16,tcache_gc_incr_bytes:1048576\0";
 
 /// jemalloc's own way to resize a block costs more than copying so many bytes.
 const COPIED_BYTES: usize = 16 << 10;

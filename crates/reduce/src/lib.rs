@@ -16,7 +16,9 @@ mod track;
 mod verdict;
 
 pub use archive::{Archive, MemoryArchive};
-pub use file::{Clash, FileState, Hindering, ImageState, Names, Obstacle, Pages, Removed, Settlement, Trial};
+pub use file::{
+    Clash, FileState, Hindering, ImageState, Names, Obstacle, Pages, Removed, RestingName, Settlement, Trial,
+};
 pub use image::{FirstName, Image, Outset, Picture, Still, Unpacked};
 pub use paths::{PathClaim, PathClaim as Claim, Paths, best};
 pub use repository::Repository;

@@ -186,7 +186,7 @@ impl View {
 
 /// Whether a file's image is enough to show that these edits of `op` meet nothing.
 fn are_free<'a>(state: &ImageState, op: OpId, edits: impl IntoIterator<Item = &'a Edit>) -> Result<bool> {
-    let mut is_free = state.names.has_path();
+    let mut is_free = state.has_path();
     for edit in edits.into_iter().filter(|it| it.terms().manner.is_checked() || !it.settles().is_empty()) {
         is_free = is_free
             && edit.settles().is_empty()

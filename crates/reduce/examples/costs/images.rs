@@ -50,8 +50,12 @@ fn edit_file(mut file: File, (lines, changed, edits): (u32, u32, u32), sums: &mu
         let on_image = timed(|| image.add(&patch, receipt(&patch)).unwrap()).0;
 
         let (from_track, whole) = timed(|| codec::encode(&file.state().view(&wanted).unwrap()));
-        let state =
-            ImageState { names: Names::Track(&file.names, &file.archive), image: &image, rival: None };
+        let state = ImageState {
+            names: Names::Track(&file.names, &file.archive),
+            resting: None,
+            image: &image,
+            rival: None,
+        };
         let answer =
             |known| codec::encode(&(state.head(&wanted).unwrap().unwrap(), image.since(known).unwrap()));
         let unpack = |known: Option<&Picture>, answer: &[u8]| {

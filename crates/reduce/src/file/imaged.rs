@@ -8,12 +8,14 @@ use ogv_core::{
 
 use super::leaves::{attribution_leaf, tree_leaf};
 use super::reader::Reader;
-use super::{FileState, Reading, Trial};
+use super::{FileState, Reading, RestingName, Trial};
 use crate::{Archive, FirstName, Image, PathClaim, Rivals, Track};
 
 #[derive(Clone, Copy)]
 pub struct ImageState<'a> {
     pub names: Names<'a>,
+    /// Of the same track, if that is at hand. It only spares a look at `names`.
+    pub resting: Option<&'a RestingName>,
     pub image: &'a Image,
     /// From [`Paths::rival`](crate::Paths::rival).
     pub rival: Option<&'a PathClaim>,
@@ -60,6 +62,17 @@ impl Names<'_> {
 }
 
 impl ImageState<'_> {
+    pub fn has_path(&self) -> bool {
+        self.resting.is_some() || self.names.has_path()
+    }
+
+    /// What the name track says of the file, if it is at rest and has no edit of these operations.
+    fn at_rest(&self, ops: &[OpId]) -> Option<FileView> {
+        let name = self.resting.filter(|_| self.rival.is_none() && self.image.deepest().is_some())?;
+        let is_later = |&op: &OpId| self.image.stamp_of(op).is_some_and(|stamp| stamp > name.latest);
+        ops.iter().all(is_later).then(|| name.view.clone())
+    }
+
     /// Looks at the file as if its content track were empty. That is sound unless the file has no path, or both
     /// tracks have conflicts, which may then be one.
     fn names_alone<T>(
@@ -83,10 +96,10 @@ impl ImageState<'_> {
     /// Whether the file is known to have no open conflict, or only pending claims that do not count.
     pub fn is_calm(&self, counts_pending: bool) -> Result<bool> {
         let open = if counts_pending { self.image.open_conflicts() } else { self.image.tracked_conflicts() };
-        if open > 0 || self.rival.is_some() || !self.names.has_path() {
+        if open > 0 || self.rival.is_some() || !self.has_path() {
             return Ok(false);
         }
-        let Names::Track(names, archive) = self.names else { return Ok(true) };
+        let (Names::Track(names, archive), None) = (self.names, self.resting) else { return Ok(true) };
         for (number, id) in names.conflict_ids().enumerate() {
             let is_pending = |edit: Result<Source>| names.is_pending(edit?.edit, archive);
             let other = || names.waiting_in(id, archive).map(is_pending).find(|it| *it != Ok(true));
@@ -117,9 +130,11 @@ impl ImageState<'_> {
         };
         let Some(fates) = fates_of(&wanted.fates)?.filter(|_| has_none) else { return Ok(None) };
         let by_track = |_: FileState, mut reading: Reading| reading.view(wanted).map(Some);
-        let Some(mut head) = self.names_alone(|name| Some(name.view(&wanted.fates)), by_track)? else {
-            return Ok(None);
+        let named = match self.at_rest(&wanted.fates) {
+            None => self.names_alone(|name| Some(name.view(&wanted.fates)), by_track)?,
+            resting => resting,
         };
+        let Some(mut head) = named else { return Ok(None) };
         head.open_conflicts += self.image.open_conflicts();
         let deepest = self.image.deepest().expect("the file exists");
         if deepest.edit != head.file.0 {

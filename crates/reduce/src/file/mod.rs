@@ -15,6 +15,7 @@ mod overruled;
 pub(crate) mod reader;
 mod related;
 mod removals;
+mod resting;
 mod seen;
 mod settling;
 mod sides;
@@ -36,6 +37,7 @@ pub use imaged::{ImageState, Names};
 pub use listing::{Clash, Hindering};
 use reader::{Reader, Sources};
 pub use removals::{Pages, Removed};
+pub use resting::RestingName;
 pub use settling::Settlement;
 
 #[derive(Clone, Copy)]

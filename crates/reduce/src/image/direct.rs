@@ -391,6 +391,12 @@ impl Image {
         }
     }
 
+    /// That of an operation which it knows of.
+    pub(crate) fn stamp_of(&self, op: OpId) -> Option<u64> {
+        let deepest = self.deepest().filter(|it| it.edit.op == op).map(|it| it.stamp);
+        deepest.or_else(|| self.maker_of(op).map(|known| known.source.stamp))
+    }
+
     pub(crate) fn file(&self) -> ogv_core::FileId {
         self.file
     }

@@ -3,7 +3,7 @@
 use ogv_core::*;
 use ogv_reduce::plain::Replay;
 use ogv_reduce::{
-    FileState, FirstName, Image, ImageState, MemoryArchive, Names, Outset, Picture, Still, Track,
+    FileState, FirstName, Image, ImageState, MemoryArchive, Names, Outset, Picture, RestingName, Still, Track,
 };
 use rand::prelude::*;
 
@@ -130,15 +130,15 @@ impl Kept {
         let least = first_name.as_ref().map_or(Names::Track(names, archive), Names::First);
         (
             FileState { names, content, rival: None, names_archive: archive, content_archive: archive },
-            ImageState { names: least, image, rival: None },
+            ImageState { names: least, resting: None, image, rival: None },
         )
     }
 }
 
 #[test]
 fn an_image_and_its_readers_agree_with_the_track_and_the_definition() {
-    // Patches taken directly and not, reads answered and not, differences sent, and trials answered.
-    let mut counts = [0; 6];
+    // Patches taken directly and not, reads answered and not, differences sent, trials answered, and names at rest.
+    let mut counts = [0; 7];
     for seed in seeds(120) {
         let (world, mut rng) = (World::calm(seed), StdRng::seed_from_u64(seed));
         let (file, order) = (world.files()[0], shuffled(&world.log, &mut rng));
@@ -185,6 +185,17 @@ fn an_image_and_its_readers_agree_with_the_track_and_the_definition() {
             let picture = pictures.choose_mut(&mut rng).unwrap();
             let Some(update) = kept.image.since(picture.as_ref().map(Picture::version)) else { continue };
             let head = image.head(&wanted).unwrap();
+            if let Some(resting) = RestingName::of(&kept.names, &kept.archive).unwrap() {
+                let tracked = ImageState { names: Names::Track(&kept.names, &kept.archive), ..image };
+                let answers =
+                    |it: ImageState| (it.head(&wanted), it.has_path(), [true, false].map(|p| it.is_calm(p)));
+                assert_eq!(
+                    answers(ImageState { resting: Some(&resting), ..tracked }),
+                    answers(tracked),
+                    "seed {seed}"
+                );
+                counts[6] += 1;
+            }
             counts[2 + usize::from(head.is_none())] += 1;
             counts[4] += usize::from(update.base.is_none());
             let head =

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use ogv_reduce::RestingName;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use rustc_hash::FxBuildHasher;
@@ -20,6 +21,8 @@ pub struct Loaded {
     pub names: Naming,
     /// Only of a file whose name many changes keep at once.
     pub earlier_names: Option<Box<Versions>>,
+    /// What their track came to at this link, if it was at rest.
+    pub resting: (u64, Option<Box<RestingName>>),
     pub content: Imaged,
     /// Since the index of conflicts last took them.
     pub changes: Changes,
@@ -35,7 +38,12 @@ impl Loaded {
 
     pub fn weight(&self) -> u64 {
         let names = self.names.weight() + self.earlier_names.as_ref().map_or(0, |it| it.weight());
-        (size_of::<Self>() + names + self.content.image.weight()) as u64
+        let resting = self.resting.1.as_ref().map_or(0, |it| it.weight());
+        (size_of::<Self>() + names + resting + self.content.image.weight()) as u64
+    }
+
+    pub fn resting_name(&self) -> Option<&RestingName> {
+        self.resting.1.as_deref().filter(|_| self.resting.0 == self.names.through())
     }
 
     /// The oldest version of the name track that has every link of `chain` up to this tick, if it can tell.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use ogv_core::{Result, TrackKind};
+use ogv_reduce::RestingName;
 
 use super::cache::{Loaded, Tracked};
 use super::images::Cached;
@@ -64,8 +65,14 @@ impl Contents {
     /// Also gives the links that its content lacks, and how many links the stash would have saved.
     fn read_in(&self, ix: FileIx, file: &File, effort: Effort) -> Result<Option<(Loaded, Vec<Link>, usize)>> {
         let (names, content) = (file.track(ix, TrackKind::Name), file.track(ix, TrackKind::Content));
-        let new =
-            |names, content| Loaded { names, earlier_names: None, content, changes: None, weighed: None };
+        let new = |names, content| Loaded {
+            names,
+            earlier_names: None,
+            resting: (0, None),
+            content,
+            changes: None,
+            weighed: None,
+        };
         if let Some((names, content)) = self.chains.unstash((names, &file.names), (content, &file.content)) {
             let loaded = new(names, content);
             let links = self.links_after(&loaded, file)?;
@@ -96,6 +103,15 @@ impl Contents {
             replayed += STASHED_LINKS;
         }
         Ok(Some((new(names, imaged), links, replayed)))
+    }
+
+    /// Spares the readers of a file that stays in memory a look at its name track.
+    fn note_resting_name(&self, loaded: &mut Loaded) -> Result<()> {
+        if let Some(names) = loaded.names.track().filter(|it| it.progress.through != loaded.resting.0) {
+            let resting = RestingName::of(&names.track, &self.chains.archive(names))?;
+            loaded.resting = (names.progress.through, resting.map(Box::new));
+        }
+        Ok(())
     }
 
     /// The track of the names that `loaded` has.
@@ -143,6 +159,9 @@ impl Contents {
 
     fn move_on(&self, loaded: &mut Loaded, file: &File, links: &[Link], effort: Effort) -> Result<bool> {
         self.move_names_on(loaded, file)?;
+        if effort != Effort::Sweep {
+            self.note_resting_name(loaded)?;
+        }
         if links.is_empty() || effort == Effort::Quick && links.len() > QUICK_LINKS {
             return Ok(links.is_empty());
         }

@@ -17,11 +17,11 @@ use images::{Cached, Images};
 pub use loads::is_much;
 use loads::{Load, Loads, is_large};
 use ogv_core::{Result, TrackKind};
-use ogv_reduce::{Archive, FileState, Image, ImageState, PathClaim, Still, Track};
+use ogv_reduce::{Archive, FileState, Image, ImageState, Names, PathClaim, Still, Track};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 
-use crate::chain::{Chains, Changes, LogArchive, Naming, Reduced};
+use crate::chain::{Chains, Changes, LogArchive, Reduced};
 use crate::files::{File, Files};
 use crate::namespace::Namespace;
 use crate::storage::FileIx;
@@ -240,9 +240,7 @@ impl Contents {
             let Some(current) = self.catch_up(&mut loaded, ix, &file, effort)? else { return Ok(None) };
             self.reweigh(ix, &cached, current);
             let rival = self.namespace.rival(ix, &snapshot)?;
-            if let Some(answer) =
-                ask_image(chains, &current.names, &current.content.image, rival.as_ref(), ask)?
-            {
+            if let Some(answer) = ask_image(chains, current, rival.as_ref(), ask)? {
                 return Ok(Some(Looked::Image(answer, snapshot)));
             }
             let Some(content) = self.track(current, &file, effort, effort != Effort::Sweep)? else {
@@ -314,11 +312,11 @@ impl Contents {
         };
         if content.is_none() {
             let image = chains.image_at(id, &file.content, &snapshot)?;
-            if let Some(answer) = image
-                .map(|image| ask_image(chains, &Naming::Track(names.clone()), &image, rival.as_ref(), ask))
-                .transpose()?
-                .flatten()
-            {
+            let ask = |image: &Image| {
+                let names = Names::Track(&names.track, &chains.archive(&names));
+                ask(ImageState { names, resting: None, image, rival: rival.as_ref() })
+            };
+            if let Some(answer) = image.as_ref().map(ask).transpose()?.flatten() {
                 return Ok(Looked::Image(answer, snapshot));
             }
             content = Some(Arc::new(chains.reduce_at(id, &file.content, &snapshot)?));
@@ -421,18 +419,15 @@ impl Contents {
         let current =
             self.catch_up(&mut loaded, ix, &file, Effort::Full)?.expect("only a quick look gives up");
         self.reweigh(ix, &cached, current);
-        let Loaded { names, content, changes, .. } = current;
-        let (changes, rival) = (changes.replace(Default::default()), self.namespace.rival(ix, &now)?);
+        let (changes, rival) = (current.changes.replace(Default::default()), self.namespace.rival(ix, &now)?);
         let is_quiet = match is_open {
             _ if self.contested.lock().remove(&ix) => false,
             true => {
                 !is_renamed
-                    && self.chains.with_names(names, |names| names.has_path())
+                    && ask_image(&self.chains, current, None, |state| state.has_path())
                     && changes.as_ref().is_some_and(|it| it.moves.is_empty())
             }
-            false => {
-                ask_image(&self.chains, names, &content.image, rival.as_ref(), |state| state.is_calm(false))?
-            }
+            false => ask_image(&self.chains, current, rival.as_ref(), |state| state.is_calm(false))?,
         };
         if is_quiet {
             return Ok(News::Quiet { tick: now.lower, needs_checkpoint: self.checkpoint_is_due(current) });
@@ -448,10 +443,10 @@ fn shards(bytes: u64, each: u64) -> usize {
 
 fn ask_image<T>(
     chains: &Chains,
-    names: &Naming,
-    image: &Image,
+    loaded: &Loaded,
     rival: Option<&PathClaim>,
     ask: impl FnOnce(ImageState) -> T,
 ) -> T {
-    chains.with_names(names, |names| ask(ImageState { names, image, rival }))
+    let (resting, image) = (loaded.resting_name(), &loaded.content.image);
+    chains.with_names(&loaded.names, |names| ask(ImageState { names, resting, image, rival }))
 }

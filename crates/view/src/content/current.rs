@@ -9,7 +9,7 @@ use super::cache::{Loaded, Tracked};
 use super::images::Cached;
 use super::versions::PATCHES_PER_VERSION;
 use super::{Contents, Effort, HEAVY_TRACK, VERSIONS_SHARE};
-use crate::chain::{Begun, Chain, Link, Naming, Progress, Reduced, Refused};
+use crate::chain::{Begun, Chain, Imaged, Link, Naming, Progress, Reduced, Refused};
 use crate::files::File;
 use crate::storage::FileIx;
 
@@ -19,9 +19,9 @@ const QUICK_LINKS: usize = 16;
 const QUICK_LOAD_LINKS: usize = 8;
 /// With so many conflicts open, a file's track is needed again at once, so it takes every patch as that comes.
 const CROWDED: u32 = 4;
-/// A file is stashed once loading it has taken so many links, each of which may be a read of the disk. One change
-/// brings four, and must not cost a page.
-const STASHED_LINKS: usize = 5;
+/// A file that may leave memory is saved once loading it has taken so many links, each of which may be a read of the
+/// disk. One change brings two, and must not cost a write.
+const SAVED_LINKS: usize = 5;
 
 impl Contents {
     /// Brings `loaded` to the ends of the chains of `file`, unless that takes more than `effort`.
@@ -43,10 +43,10 @@ impl Contents {
         };
         let current = loaded.as_mut().expect("it is loaded");
         let is_done = self.move_on(current, file, &links, effort).inspect_err(|_| *loaded = None)?;
-        if let Some(current) = loaded.as_ref().filter(|_| effort == Effort::Full && replayed >= STASHED_LINKS)
+        if let Some(current) = loaded.as_mut().filter(|_| effort == Effort::Full && replayed >= SAVED_LINKS)
             && self.may_leave(current)
         {
-            self.chains.stash(&current.names, &current.content);
+            self.save_image(&mut current.content, &file.content)?;
         }
         Ok(loaded.as_mut().filter(|_| is_done))
     }
@@ -62,24 +62,13 @@ impl Contents {
         self.chains.links_between(id, through, file.content.tail, None)
     }
 
-    /// Also gives the links that its content lacks, and how many links the stash would have saved.
+    /// Also gives the links that its content lacks, and how many links a checkpoint of its image would have spared.
     fn read_in(&self, ix: FileIx, file: &File, effort: Effort) -> Result<Option<(Loaded, Vec<Link>, usize)>> {
         let (names, content) = (file.track(ix, TrackKind::Name), file.track(ix, TrackKind::Content));
-        let new = |names, content| Loaded {
-            names,
-            earlier_names: None,
-            resting: (0, None),
-            content,
-            changes: None,
-            weighed: None,
-        };
-        if let Some((names, content)) = self.chains.unstash((names, &file.names), (content, &file.content)) {
-            let loaded = new(names, content);
-            let links = self.links_after(&loaded, file)?;
-            let replayed = links.len() + usize::from(loaded.names.through() != file.names.tail);
-            return Ok(Some((loaded, links, replayed)));
-        }
-        if effort == Effort::Quick && usize::from(file.content_links) > QUICK_LOAD_LINKS {
+        if effort == Effort::Quick
+            && file.content.head == 0
+            && usize::from(file.content_links) > QUICK_LOAD_LINKS
+        {
             return Ok(None);
         }
         let most_links = (effort == Effort::Quick).then_some(QUICK_LOAD_LINKS);
@@ -95,14 +84,21 @@ impl Contents {
             }
             name => self.chains.load_names(names, &file.names, name)?,
         };
-        let mut replayed =
-            links.len() + names.track().map_or(0, |it| it.progress.patches.saturating_sub(1) as usize);
+        let mut replayed = links.len();
         // One that has only made the image of a new file is as quickly made again.
         if let Some(restored) = track.filter(|it| it.progress.head != 0) {
             self.keep_track(ix, Tracked::new(*restored));
-            replayed += STASHED_LINKS;
+            replayed += SAVED_LINKS;
         }
-        Ok(Some((new(names, imaged), links, replayed)))
+        let loaded = Loaded {
+            names,
+            earlier_names: None,
+            resting: (0, None),
+            content: imaged,
+            changes: None,
+            weighed: None,
+        };
+        Ok(Some((loaded, links, replayed)))
     }
 
     /// Spares the readers of a file that stays in memory a look at its name track.
@@ -123,6 +119,12 @@ impl Contents {
             self.namespace.tracks.lend(&track);
         }
         Ok(track)
+    }
+
+    fn save_image(&self, content: &mut Imaged, chain: &Chain) -> Result<()> {
+        let saved = self.chains.prepare_image(content, chain)?.and_then(|it| self.files.install(it));
+        content.progress = saved.unwrap_or(content.progress);
+        Ok(())
     }
 
     pub(super) fn checkpoint_is_due(&self, Loaded { names, content, .. }: &Loaded) -> bool {
@@ -290,12 +292,7 @@ impl Contents {
                 self.checkpoint_track(&cached, Arc::unwrap_or_clone(track), &file.content)
             }
             None if chains.image_is_due(&loaded.content.progress) => {
-                let prepared = chains.prepare_image(&loaded.content, &file.content)?;
-                prepared
-                    .and_then(|it| self.files.install(it))
-                    .into_iter()
-                    .for_each(|saved| loaded.content.progress = saved);
-                Ok(())
+                self.save_image(&mut loaded.content, &file.content)
             }
             _ => Ok(()),
         }

@@ -8,3 +8,5 @@ One machine neither lands 30,000 operations a second nor holds three regions' hi
 2. What grows on the way to 80 million operations, and what do a crash, a power cut, a freeze, a slow disk and a lost disk cost on the way?
 
 Eight machines a region are the fewest whose disks hold the history.
+
+Twenty-four machines of four cores did not hold it, so the run to 80 million has eight cores on each.

@@ -65,6 +65,12 @@ pub enum Ask {
         after: Option<String>,
         limit: u32,
     },
+    /// The notices that a view has kept for an author, which has heard of all that `since` has caused.
+    Recall {
+        author: OpId,
+        since: Token,
+        shards: ShardSet,
+    },
 }
 
 /// A node asks a view for the notices that its watchers may want.

@@ -1,15 +1,15 @@
-//! A view hands its notices to a collector.
+//! A view hands its notices to a collector, or those of one author to a watcher's node.
 
 use std::time::Duration;
 
 use ogv_core::api::Notice;
-use ogv_core::{Result, ShardSet, Token, fail};
+use ogv_core::{Cut, OpId, Result, ShardSet, Token, fail};
 use ogv_view::{From, Heard, Making};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::cluster::Collecting;
-use crate::views::Views;
+use crate::views::{LiveView, Views};
 
 /// The longest that a collector is kept waiting.
 pub const BEAT: Duration = Duration::from_secs(2);
@@ -18,6 +18,10 @@ pub const BEAT: Duration = Duration::from_secs(2);
 const REPEATED_PACKS: u64 = 8192;
 /// A younger view may have been built from so few.
 const SETTLED: Duration = Duration::from_secs(60);
+/// An author who has missed more has them worked out, which goes by pages.
+const MOST_RECALLED: usize = 4096;
+/// Between two looks at whether other threads have made the notices of their files.
+const MAKING_PAUSE: Duration = Duration::from_millis(5);
 
 #[derive(Serialize, Deserialize)]
 pub struct Batch {
@@ -75,8 +79,7 @@ pub async fn hand_over(
                 }
             }
             let heard = since.filter(|_| !by_cut.is_empty()).and_then(|it| live.view.at(&it).ok());
-            let overlap = if live.began.elapsed() > SETTLED { REPEATED_PACKS } else { 0 };
-            let is_news = |it: &Making| heard.as_ref().is_some_and(|heard| it.is_news(heard, overlap));
+            let is_news = |it: &Making| heard.as_ref().is_some_and(|heard| it.is_news(heard, overlap(&live)));
             return live.watch(Ok(Batch {
                 serves: live.shards,
                 notices: by_cut
@@ -93,5 +96,49 @@ pub async fn hand_over(
         if is_all {
             timeout_at(deadline, listener.rung()).await.ok();
         }
+    }
+}
+
+fn overlap(live: &LiveView) -> u64 {
+    if live.began.elapsed() > SETTLED { REPEATED_PACKS } else { 0 }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Recalled {
+    /// Oldest first.
+    pub notices: Vec<Notice>,
+    /// A cut that has their causes.
+    pub causes: Cut,
+}
+
+/// An author's notices of what has happened from one cut to another. As in a mailbox, some may be repeats. It fails if
+/// this view may have forgotten any, and then another region's is asked.
+pub async fn recall(views: &Views, author: OpId, shards: ShardSet, cuts: [&Token; 2]) -> Result<Recalled> {
+    let live = views.covering(shards)?;
+    let (since, until) = (live.snapshot(cuts[0], true).await?, live.snapshot(cuts[1], true).await?);
+    live.materialise_by(&until).await?;
+    while live.is_ready() && live.view.files_behind(&until) > 0 {
+        sleep(MAKING_PAUSE).await;
+    }
+    let (mut from, mut recalled) = (From::Beyond(&since), Recalled::default());
+    loop {
+        let Heard { mut notices, next, is_all, missed } =
+            live.watch(live.view.notices_for(from, shards, author))?;
+        notices.retain(|(_, making)| !making.is_after(&until));
+        if !live.is_ready()
+            || missed.is_some()
+            || recalled.notices.len() + notices.len() > MOST_RECALLED
+            || notices.iter().any(|(_, making)| !making.is_news(&since, overlap(&live)))
+        {
+            fail!(Unavailable, "this node has not kept those notices"; "ask another node");
+        }
+        for (notice, making) in notices {
+            recalled.causes.join(&making.cut.packs);
+            recalled.notices.push(notice);
+        }
+        if is_all {
+            return Ok(recalled);
+        }
+        from = From::Number(next);
     }
 }

@@ -30,6 +30,9 @@ impl Query {
                 reply(self.happened_here(subject, since, shards, after, &token).await)
             }
             Ask::Notices(round) => reply(crate::mail::hand_over(&self.views, round).await),
+            Ask::Recall { author, since, shards } => {
+                reply(crate::mail::recall(&self.views, author, shards, [&since, &token]).await)
+            }
             Ask::Branch(asked) => reply(self.branches_here(asked, &token).await),
             Ask::Branches { filter, shards, after, limit } => {
                 reply(self.list_branches_here((filter, shards), (after, limit), &token).await)

@@ -11,7 +11,8 @@ use ogv_core::api::{
 use ogv_core::{Fate, FileView, OpId, Result, Shard, ShardSet, Token, codec, fail};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::mail::{Mail, Reader};
+use crate::cluster::{Ask, SLOW_HEDGE_DELAY};
+use crate::mail::{Mail, Reader, Recalled};
 use crate::query::Query;
 use crate::query::bounds::ANSWER_BYTES;
 use crate::scheduler::{Patience, Work, Yielding};
@@ -29,12 +30,18 @@ impl Query {
         let (since, deadline) = (&subscription.cursor.since, Instant::now() + NOTICE_WAIT);
         self.check_token(since)?;
         // A mailbox closes with its view, as when the node's shards change.
-        let (live, id, Mail { notices, missed, mut causes, next, done }) = loop {
+        let (live, id, mut mail) = loop {
             let live = self.views.any()?;
             if let Some((id, mail)) = self.wait_for_mail(&live, subscription, deadline).await? {
                 break (live, id, mail);
             }
         };
+        if let Subject::Author(author) = subscription.subject
+            && mail.missed != ShardSet::default()
+        {
+            Box::pin(self.fill_gap(&mut mail, author, since)).await;
+        }
+        let Mail { notices, missed, mut causes, next, done } = mail;
         // A watcher may have come with a newer token.
         let done = done.filter(|done| done.cut.covers(&since.packs));
         let since = done.map_or_else(|| since.clone(), |done| Token::clone(&done.token));
@@ -63,6 +70,23 @@ impl Query {
         let notices =
             Notices { notices, missed, cursor: NoticeCursor { since, place: Some((id, next)) }, outlines };
         Ok(Response { token, reply: Reply::Answer(Answer::Notices(notices)) })
+    }
+
+    /// Takes what the mailbox lacks from the notices that views have kept. If no region has them the gap stays, and the
+    /// watcher has them worked out. That replays its files, which thousands of watchers cannot all do under load.
+    async fn fill_gap(&self, mail: &mut Mail, author: OpId, since: &Token) {
+        let mut until = since.clone();
+        until.packs.join(&mail.causes);
+        let ask = |shards| Ask::Recall { author, since: since.clone(), shards };
+        let Ok(parts) = self.ask_across::<Recalled>(mail.missed, &until, SLOW_HEDGE_DELAY, ask).await else {
+            return;
+        };
+        let missed = std::mem::take(&mut mail.missed);
+        mail.notices.retain(|notice| !missed.contains(Shard::of_file(notice.file)));
+        for Recalled { notices, causes } in parts {
+            mail.notices.extend(notices);
+            mail.causes.join(&causes);
+        }
     }
 
     /// With the id of its mailbox. `None` if that has closed.
@@ -175,7 +199,7 @@ impl Query {
         if let [Reading { target: ogv_core::api::Target::File(file), .. }] = readings
             && !live.view.serves(*file)
         {
-            let ask = |_: &[usize]| crate::cluster::Ask::Files { readings: readings.to_vec(), exact: false };
+            let ask = |_: &[usize]| Ask::Files { readings: readings.to_vec(), exact: false };
             let shard = std::iter::once(Shard::of_file(*file));
             return Ok(self.ask_each(shard, token, ogv_net::HEDGE_DELAY, ask).await?.swap_remove(0).1);
         }

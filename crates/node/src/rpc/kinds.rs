@@ -71,6 +71,7 @@ pub fn of_peer_call(call: &PeerCall) -> &'static str {
         PeerCall::Ask(_, Ask::Trial { .. }) => "peer_trial",
         PeerCall::Ask(_, Ask::Conflicts(_)) => "peer_conflicts",
         PeerCall::Ask(_, Ask::Notices(_)) => "peer_notices",
+        PeerCall::Ask(_, Ask::Recall { .. }) => "peer_recall",
         PeerCall::Ask(_, Ask::Happened { .. }) => "peer_catch_up",
         _ => "peer_other",
     }

@@ -244,3 +244,22 @@ fn a_watcher_needs_no_look_at_the_past_when_another_node_freezes_and_thaws() {
     assert!(scene.busy_with("peer_notices").contains(&struck));
     assert_eq!(scene.calls("catch_up").iter().sum::<u64>(), 0);
 }
+
+#[test]
+fn a_watcher_needs_no_look_at_the_past_when_any_node_of_its_region_crashes_and_comes_back() {
+    for struck in [0, 3, 6].map(NodeId) {
+        let mut scene = Scene::new();
+        scene.world.run_for(61_000);
+        let before = scene.hold_edits();
+        scene.world.kill(struck).unwrap();
+        assert!(scene.hears_of_new_edits(15_000) && scene.hears(&before, 0), "{struck:?}");
+        scene.world.mend().unwrap();
+        for _ in 0..15 {
+            assert!(scene.hears_of_new_edits(5000), "{struck:?}");
+            scene.world.run_for(700);
+        }
+        assert_eq!(scene.busy_with("notices"), [scene.home], "{struck:?}");
+        assert_eq!(scene.calls("catch_up").iter().sum::<u64>(), 0, "{struck:?}");
+        assert!(struck != scene.home || scene.calls("peer_recall").iter().any(|&calls| calls > 0));
+    }
+}

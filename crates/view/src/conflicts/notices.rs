@@ -46,6 +46,11 @@ impl Making {
     pub fn is_news(&self, heard: &Snapshot, overlap: u64) -> bool {
         self.after >= heard.upper || self.after > 0 && self.after + overlap >= heard.upper
     }
+
+    /// Whether it tells only of packs that came after all those of `cut`.
+    pub fn is_after(&self, cut: &Snapshot) -> bool {
+        self.after >= cut.upper
+    }
 }
 
 /// How far the view was.

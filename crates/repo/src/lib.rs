@@ -25,6 +25,7 @@ mod search;
 pub mod secrets;
 mod session;
 mod snapshot;
+mod supply;
 mod undoing;
 mod watching;
 

@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use ogv_core::api::{Removals, Remover, UNDER_WAY_MS};
-use ogv_core::{Conflict, Contender, Edit, EditId, FileView, OpId, Piece, Signed, Source, split_lines};
+use ogv_core::api::{Removals, Remover, Removers, UNDER_WAY_MS};
+use ogv_core::{Conflict, Contender, Edit, EditId, FileId, FileView, OpId, Piece, Source, split_lines};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::counting::merged_file::counted;
@@ -15,12 +15,13 @@ use crate::deciding::contest::{in_tree, sides};
 use crate::drafting::rewrite::Rewrite;
 use crate::moves::in_decision::{ByText, shown};
 use crate::moves::movers::held;
+use crate::plan::facts::{Facts, Planning, all};
 use crate::text::line::{Line, is_worded};
 use crate::text::sieve::Sieve;
 use crate::{Case, held_again};
 
 /// What is in doubt in one file.
-pub struct Elsewhere<'a> {
+pub(crate) struct Elsewhere<'a> {
     view: &'a FileView,
     /// The earliest held edit that the decision takes.
     first: &'a Source,
@@ -29,10 +30,14 @@ pub struct Elsewhere<'a> {
     wide_rivals: Vec<EditId>,
     /// Ascending, each with the writer of each of its lines that a keep would take out. One that has left the file has none.
     texts: Vec<(Bytes, Vec<EditId>)>,
+    /// Once that has been worked out.
+    question: Option<Option<Removals>>,
+    /// Its answer.
+    removers: Removers,
 }
 
-fn edit_in(operations: &BTreeMap<OpId, Signed>, id: EditId) -> Option<&Edit> {
-    operations.get(&id.op)?.op.edits().get(id.index as usize)
+fn edit_in(facts: &Facts, id: EditId) -> Planning<Option<&Edit>> {
+    Ok(facts.operation(id.op)?.op.edits().get(id.index as usize))
 }
 
 fn makers(edit: &Edit) -> impl Iterator<Item = EditId> {
@@ -73,8 +78,8 @@ impl<'a> Elsewhere<'a> {
     }
 
     fn in_file(view: &'a FileView, conflict: &'a Conflict, kept: Option<OpId>) -> Option<Self> {
-        let ([own, all], rivals) = (taken(view, conflict, kept), Vec::from_iter(in_tree(conflict)));
-        let first = all.iter().map(|it| view.source(it.source)).min_by_key(|it| (it.stamp, it.edit))?;
+        let ([own, carried], rivals) = (taken(view, conflict, kept), Vec::from_iter(in_tree(conflict)));
+        let first = carried.iter().map(|it| view.source(it.source)).min_by_key(|it| (it.stamp, it.edit))?;
         let stretches = || own.iter().flat_map(|it| sides(it)).map(|side| &side.at);
         let (ours, theirs, file) = (shown(view, &own), shown(view, &rivals), Rewrite::new(view));
         let standing = Vec::from_iter(stretches().flat_map(|at| file.now(at).unwrap_or_default()).cloned());
@@ -101,7 +106,8 @@ impl<'a> Elsewhere<'a> {
             sides(rival).iter().any(|it| stretches().all(|at| it.at.end < at.start || at.end < it.at.start))
         };
         let wide_rivals = rivals.iter().filter(is_wide).map(|it| view.source(it.source).edit).collect();
-        let found = Self { view, first, rivals, wide_rivals, texts };
+        let found =
+            Self { view, first, rivals, wide_rivals, texts, question: None, removers: Removers::default() };
         let has_others =
             found.has_departed() || !found.wide_rivals.is_empty() || found.others().next().is_some();
         (has_others && !found.texts.is_empty()).then_some(found)
@@ -124,22 +130,29 @@ impl<'a> Elsewhere<'a> {
             .map(|it| view.source(it.edit))
     }
 
-    /// The edit that [`Self::first`] stands for, as far as these operations tell. An undo's copy is signed anew.
-    fn original(&self, operations: &BTreeMap<OpId, Signed>) -> EditId {
-        let earlier = |id: &EditId| held_again(edit_in(operations, *id)?);
-        std::iter::successors(Some(self.first.edit), earlier).last().unwrap_or(self.first.edit)
+    /// The operations that it needs first.
+    pub fn operations(&self) -> impl Iterator<Item = OpId> {
+        self.wide_rivals.iter().chain([&self.first.edit]).map(|it| it.op)
     }
 
-    /// The operations that its [question](Self::question) needs besides these.
-    pub fn lacking(&self, operations: &BTreeMap<OpId, Signed>) -> Vec<OpId> {
-        let all = self.wide_rivals.iter().copied().chain([self.original(operations)]).map(|it| it.op);
-        all.filter(|op| !operations.contains_key(op)).collect()
+    pub fn ask(&mut self, facts: &Facts) -> Planning<()> {
+        if self.question.is_none() {
+            self.question = Some(self.question(facts)?);
+        }
+        if let Some(Some(question)) = &self.question {
+            self.removers = facts.removers(question)?.clone();
+        }
+        Ok(())
     }
 
     /// None, if the rivals' edits are the only ones that the held edit's author had not seen.
-    pub fn question(&self, operations: &BTreeMap<OpId, Signed>) -> Option<Removals> {
-        let original = self.original(operations);
-        let held = edit_in(operations, original)?;
+    fn question(&self, facts: &Facts) -> Planning<Option<Removals>> {
+        // An undo's copy is signed anew.
+        let mut original = self.first.edit;
+        while let Some(earlier) = edit_in(facts, original)?.and_then(held_again) {
+            original = earlier;
+        }
+        let Some(held) = edit_in(facts, original)? else { return Ok(None) };
         let read = match &held.terms().after[..] {
             [] => Vec::from_iter(BTreeSet::from_iter(makers(held))),
             after => after.to_vec(),
@@ -149,13 +162,12 @@ impl<'a> Elsewhere<'a> {
         let last =
             sources().filter(|it| seen.contains(&it.edit)).map(|it| it.stamp).max().unwrap_or_default();
         let is_unseen = |it: &Source| it.stamp + UNDER_WAY_MS >= last && !seen.contains(&it.edit);
-        let mut under = BTreeSet::from_iter(
-            self.wide_rivals.iter().filter_map(|it| edit_in(operations, *it)).flat_map(makers),
-        );
+        let rivals = all(self.wide_rivals.iter().map(|it| edit_in(facts, *it)))?;
+        let mut under = BTreeSet::from_iter(rivals.into_iter().flatten().flat_map(makers));
         under.retain(|it| !seen.contains(it) && *it != self.view.file.0);
         sources().filter(|it| !is_unseen(it)).for_each(|it| _ = under.remove(&it.edit));
         if !self.has_departed() && under.is_empty() && !self.others().any(is_unseen) {
-            return None;
+            return Ok(None);
         }
         let counts = counts(self.view, &Vec::from_iter(self.texts.iter().map(|it| &it.0[..])));
         let kind = |text: &[u8], going: usize| match going {
@@ -164,19 +176,19 @@ impl<'a> Elsewhere<'a> {
             _ if going < counts[text] => Remover::Telling,
             _ => Remover::Any,
         };
-        Some(Removals {
+        Ok(Some(Removals {
             file: self.view.file,
             read,
-            signed: operations[&original.op].op.stamp,
+            signed: facts.operation(original.op)?.op.stamp,
             authors: self.rivals.iter().map(|it| self.view.source(it.source).author).collect(),
             texts: self.texts.iter().map(|(text, going)| (text.clone(), kind(text, going.len()))).collect(),
-        })
+        }))
     }
 
-    /// By the answer: each writer whose line a keep would take out, together with those who may have cut that line.
-    pub fn series(&self, removers: &[(u32, EditId)]) -> Vec<BTreeSet<EditId>> {
+    /// Each writer whose line a keep would take out, together with those who may have cut that line.
+    pub fn series(&self) -> Vec<BTreeSet<EditId>> {
         let mut series = BTreeMap::<EditId, BTreeSet<EditId>>::new();
-        for (number, remover) in removers {
+        for (number, remover) in &self.removers.edits {
             let writers = self.texts.get(*number as usize).into_iter().flat_map(|it| &it.1);
             for writer in writers.filter(|it| it.op != remover.op) {
                 series.entry(*writer).or_default().extend([*writer, *remover]);
@@ -185,10 +197,15 @@ impl<'a> Elsewhere<'a> {
         series.into_values().collect()
     }
 
-    /// By the answer: the changes that may have taken a line of a held side to another file.
-    pub fn takers(&self, removers: &[(u32, EditId)]) -> Vec<OpId> {
+    /// The changes that may have taken a line of a held side to another file.
+    pub fn takers(&self) -> Vec<OpId> {
         let is_gone = |number: u32| self.texts.get(number as usize).is_some_and(|it| it.1.is_empty());
-        removers.iter().filter(|it| is_gone(it.0)).map(|it| it.1.op).collect()
+        self.removers.edits.iter().filter(|it| is_gone(it.0)).map(|it| it.1.op).collect()
+    }
+
+    /// Its file, if the node has not searched all of that one's edits.
+    pub fn unsearched(&self) -> Option<FileId> {
+        self.removers.is_partial.then_some(self.view.file)
     }
 
     /// Whether an edit writes the text of such a line.

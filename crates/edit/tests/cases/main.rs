@@ -13,6 +13,7 @@ mod identical;
 mod lines;
 mod merging;
 mod paths;
+mod planned;
 mod random;
 mod reorder;
 mod story;

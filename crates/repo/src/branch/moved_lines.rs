@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use ogv_core::{Edit, FileView, OpId, Piece, Result, split_lines};
 use ogv_edit::branch::{Branch, WorkEdit};
 use ogv_edit::predict::items;
-use ogv_edit::{Draft, Step, edits_since};
+use ogv_edit::{Draft, Step, edits_since, work_of};
 
 use super::conflicts::Contest;
 use crate::Snapshot;
-use crate::deciding::moved_lines::{step, work_of};
+use crate::history::steps::step;
 use crate::history::trace::Tracer;
 
 /// Which moves bear on a decision.

@@ -5,13 +5,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use ogv_core::api::{ConflictFilter, Filter, Target};
+use ogv_core::api::{ConflictFilter, Target};
 use ogv_core::{
     Code, Conflict, ConflictId, Edit, EditId, FileId, FileView, Lines, OpId, Proposal, RepoPath, Result,
     Side, Signed, Source, Wanted, WantedConflicts, fail,
 };
 use ogv_edit::predict::items;
-use ogv_edit::{Case, Decision, Draft, Grain, Implied, UNDO_LABEL, Versions, Why, edits_to_merge, held_name};
+use ogv_edit::{
+    Case, Decision, Draft, Facts, Grain, Implied, Inquiry, Look, Versions, Why, edits_to_merge, held_name,
+};
 
 use crate::deciding::reading::{HOLDERS, Reading, open};
 use crate::landing::landed::lacks_its_path;
@@ -124,71 +126,36 @@ impl Client {
     async fn decide_in(&self, plan: &mut Plan, reading: Arc<Reading>, decision: Decision) -> Result<()> {
         crate::secrets::refuse_merging_to_a_key(&reading.view.last_entry.path, &decision, self.own_key())?;
         self.refuse_half_of_another(&reading, &decision).await?;
-        Box::pin(self.inform(&mut plan.draft, &reading, &decision)).await?;
+        let mut facts = Facts::default();
+        Box::pin(self.inform(&mut plan.draft, &reading, &decision, &mut facts)).await?;
         plan.decide(reading.clone(), decision)?;
-        self.recount(&reading, &mut plan.draft).await?;
+        self.supplying(&mut facts, Some(&reading), |facts| plan.draft.count(facts)).await?;
         self.refuse_awaited_path(&reading, &plan.draft).await?;
         self.carry_moves(&mut plan.draft, &reading).await?;
-        plan.decides.last_mut().expect("it has been added").edits = plan.draft.edits().count();
+        let added = plan.decides.last_mut().expect("it has been added");
+        (added.edits, added.facts) = (plan.draft.edits().count(), facts.lasting());
         Ok(())
     }
 
     /// Gives a draft what a decision must know besides the files.
-    async fn inform(&self, draft: &mut Draft, reading: &Reading, decision: &Decision) -> Result<()> {
+    async fn inform(
+        &self,
+        draft: &mut Draft,
+        reading: &Reading,
+        decision: &Decision,
+        facts: &mut Facts,
+    ) -> Result<()> {
         self.refuse_keeping_under_later_work(&reading.case(), decision).await?;
         let known = self.draft_for(reading.case().files().map(|(view, _)| view)).await?;
         draft.findings.keys.extend(&known.findings.keys);
-        let undos = self.lost_undos(reading, decision).await?;
-        if !undos.is_empty() {
-            // What they hold again may wait in another conflict.
-            let reads =
-                reading.case().files().map(|(view, _)| (Target::File(view.file), borrowing())).collect();
-            self.at(reading.cut.clone())
-                .read_all(reads)
-                .await?
-                .iter()
-                .for_each(|view| draft.note_waiting(view));
-            reading.case().files().for_each(|(view, _)| draft.note_waiting(view));
-        }
-        draft.findings.undos.extend(undos);
         draft.findings.replaces.extend(self.replaces_around(reading).await?);
-        self.trace_later_lines(draft, reading, decision).await
+        let mut inquiry = Inquiry::new(reading.case(), decision);
+        self.supplying(facts, Some(reading), |facts| inquiry.inform(facts, draft)).await
     }
 
-    /// The operations of the held undos that a decision would combine with the tree.
-    async fn lost_undos(&self, reading: &Reading, decision: &Decision) -> Result<BTreeMap<OpId, Signed>> {
-        let combines = match decision {
-            Decision::All | Decision::Merge(_) => true,
-            Decision::Keep(_) | Decision::Drop => false,
-            // Some files of a change may not be among those that are given.
-            Decision::File(_) | Decision::Files(_) | Decision::Amend(..) => !reading.others.is_empty(),
-        };
-        if !combines {
-            return Ok(BTreeMap::new());
-        }
-        let held = reading.case().files().flat_map(|(view, _)| ogv_edit::may_be_lost_undos(view));
-        self.undos_among(held.collect()).await
-    }
-
-    /// Those of some operations that are undos, with their other operations and the undos that they hold again.
-    pub(crate) async fn undos_among(&self, mut wanted: BTreeSet<OpId>) -> Result<BTreeMap<OpId, Signed>> {
-        let mut undos = BTreeMap::new();
-        while !wanted.is_empty() {
-            let mut found = self.by_id(wanted).await?;
-            found.retain(|_, signed| ogv_edit::TargetPage::named_by(signed).is_some());
-            let originals = found.values().flat_map(|it| it.op.edits()).filter_map(ogv_edit::held_again);
-            wanted = originals.map(|it| it.op).filter(|op| !undos.contains_key(op)).collect();
-            undos.extend(found);
-        }
-        let marks =
-            undos.values().filter_map(|it| Some((it.op.author, it.op.labels.get(UNDO_LABEL)?.clone())));
-        for (author, mark) in BTreeSet::from_iter(marks) {
-            let labels = BTreeMap::from([(UNDO_LABEL.into(), mark)]);
-            let marked: Vec<_> = self.log(Filter { labels, ..Filter::default() }).try_collect().await?;
-            let own = marked.iter().filter(|it| it.author == author).map(|it| it.id);
-            undos.extend(self.with_parts(self.by_id(own.collect()).await?.into_values()).await?);
-        }
-        Ok(undos)
+    /// See [`Facts::undos_among`].
+    pub(crate) async fn undos_among(&self, wanted: BTreeSet<OpId>) -> Result<BTreeMap<OpId, Signed>> {
+        self.supplying(&mut Facts::default(), None, |facts| facts.undos_among(wanted.clone())).await
     }
 
     /// An empty draft that knows which of those involved in some files' conflicts have one key.
@@ -254,7 +221,7 @@ impl Client {
         if settled.is_empty() {
             return Ok(Vec::new());
         }
-        let view = self.read(Target::File(file), borrowing()).await?;
+        let view = self.read(Target::File(file), Look::Borrowing.wanted()).await?;
         let theirs = |lines: &Lines| {
             items(&lines.origins).filter(|(writer, _)| settled.contains(&view.source(*writer).edit)).count()
         };
@@ -277,18 +244,6 @@ impl Client {
             .filter(|it| brings(it) || is_copy(it))
             .map(|each| view.source(each.source).edit.op)
             .collect())
-    }
-
-    /// Refuses a draft that loses or doubles a line, where only other files or an earlier version can tell.
-    async fn recount(&self, reading: &Reading, draft: &mut Draft) -> Result<()> {
-        for recount in std::mem::take(&mut draft.deciding.recounts) {
-            let mut views = [&reading.view].into_iter().chain(&reading.others);
-            let view = views.find(|it| it.file == recount.file).ok_or_else(crate::wrong_reply)?;
-            let mut start = Box::pin(self.common_start(&recount.edits)).await?;
-            start.join(&recount.before_rivals);
-            recount.check(&Box::pin(self.version_at(view, start)).await?)?;
-        }
-        draft.check_tally()
     }
 
     /// A deleted file's lines may live on in another, as when two at one path were joined. It cannot then come back.
@@ -405,7 +360,7 @@ impl Client {
             }
             Choice::Tool(tool) => {
                 let (case, mut merged, mut known) = (reading.case(), BTreeMap::new(), Draft::new());
-                Box::pin(self.inform(&mut known, reading, &Decision::All)).await?;
+                Box::pin(self.inform(&mut known, reading, &Decision::All, &mut Facts::default())).await?;
                 let is_change = open(&reading.view, reading.id)?.change.is_some();
                 for (view, conflict) in case.files().filter(|(view, _)| !is_change || case.is_contested(view))
                 {
@@ -458,7 +413,8 @@ impl Client {
             contenders(then).filter(|(_, it)| !it.in_tree).map(|(source, _)| source.edit),
         );
         let (mut draft, known) = (Draft::new(), parties(then));
-        Box::pin(self.inform(&mut draft, &now, decision)).await?;
+        let mut facts = std::mem::take(&mut plan.decides[0].facts);
+        Box::pin(self.inform(&mut draft, &now, decision, &mut facts)).await?;
         if place(then) != place(&now)
             || draft.close(&Case { covered: Some(&covered), ..now.case() }, decision).is_err()
         {
@@ -501,7 +457,7 @@ impl Client {
         {
             return Ok(false);
         }
-        match self.recount(&now, &mut draft).await {
+        match self.supplying(&mut facts, Some(&now), |facts| draft.count(facts)).await {
             Err(error) if error.code == Code::Ambiguous => return Ok(false),
             counted => counted?,
         }
@@ -511,7 +467,7 @@ impl Client {
         revert_type(&mut draft, &now, decision)?;
         self.carry_moves(&mut draft, &now).await?;
         plan.decides[0].is_partial = is_partial(&now, &plan.decides[0].decision);
-        plan.decides[0].edits = draft.edits().count();
+        (plan.decides[0].edits, plan.decides[0].facts) = (draft.edits().count(), facts.lasting());
         (plan.draft, plan.decides[0].since) = (draft, Since::Unread);
         Ok(true)
     }
@@ -664,6 +620,7 @@ impl Plan {
             decision,
             edits: self.draft.edits().count(),
             since: Since::Unread,
+            facts: Facts::default(),
         });
         Ok(())
     }
@@ -673,11 +630,6 @@ impl Plan {
 fn keeping(id: ConflictId, decision: &Decision) -> WantedConflicts {
     let first = if let Decision::Keep(kept) = decision { vec![kept.op] } else { Vec::new() };
     WantedConflicts::Deciding { id, first }
-}
-
-/// Asks for the held edits of a file that may hold another again.
-fn borrowing() -> Wanted {
-    Wanted { lines: Some(0..0), conflicts: WantedConflicts::Borrowing, ..Wanted::default() }
 }
 
 /// Every contender in every file of a conflict.

@@ -4,7 +4,6 @@ pub(crate) mod conflicts;
 pub(crate) mod contender_names;
 pub(crate) mod copy_merge;
 pub(crate) mod decide;
-pub(crate) mod moved_lines;
 pub(crate) mod presenting;
 pub(crate) mod reading;
 pub(crate) mod recent_conflicts;

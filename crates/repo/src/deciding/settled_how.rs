@@ -7,11 +7,11 @@ use ogv_core::api::Target;
 use ogv_core::{
     Edit, EditId, Fate, FileId, FileView, Hunk, OpId, Piece, Result, Signed, Span, Wanted, WantedConflicts,
 };
+use ogv_edit::Undos;
 use ogv_edit::{Treatment, Why};
 
 use crate::files::files_of;
 use crate::landing::operations::Whole;
-use crate::undoing::later_work::Undos;
 use crate::{Landed, Outcome, Snapshot, Standing};
 
 /// Some operations.

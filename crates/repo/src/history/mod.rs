@@ -9,6 +9,7 @@ pub(crate) mod log;
 pub(crate) mod logged;
 pub(crate) mod moment;
 pub(crate) mod side_tags;
+pub(crate) mod steps;
 pub(crate) mod stepwise;
 pub(crate) mod tags;
 pub(crate) mod trace;

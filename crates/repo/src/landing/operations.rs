@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::{Body, Edit, OpId, Result, Signed};
+pub(crate) use ogv_edit::{id_of, parts_of};
 
 use crate::Snapshot;
 
@@ -19,21 +20,6 @@ impl Whole {
         let work = self.operations.first().filter(|it| it.op.work().is_some())?;
         Some((&work.op.branch()?.name, work))
     }
-}
-
-/// The operations whose edits this one lists or publishes. A decision lists the new files that it adopts, too.
-pub(crate) fn parts_of(signed: &Signed) -> Vec<OpId> {
-    match &signed.op.body {
-        Body::Publish(parts) => parts.clone(),
-        Body::Claim(claim) => {
-            claim.lists.iter().map(|it| it.op).chain(claim.first.map(|age| age.first)).collect()
-        }
-        _ => Vec::new(),
-    }
-}
-
-pub(crate) fn id_of(signed: &Signed) -> OpId {
-    signed.op.claim().and_then(|claim| claim.first).map_or(signed.id, |age| age.first)
 }
 
 impl Snapshot {

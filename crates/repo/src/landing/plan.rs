@@ -243,6 +243,8 @@ pub(crate) struct Deciding {
     pub edits: usize,
     /// What became of the conflict, if the decision has been found stale.
     pub since: Since,
+    /// What it has read that a second try need not read again.
+    pub facts: ogv_edit::Facts,
 }
 
 #[derive(Clone)]

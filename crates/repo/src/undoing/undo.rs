@@ -1,24 +1,20 @@
-//! Taking back one operation, one author's or one run's. This chooses them, and reads what the [planner](Planner) needs.
+//! Taking back one operation, one author's or one run's. This chooses them, and has the [planner](UndoPlanner) do the rest.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
 use ogv_core::api::{Filter, OpKind, Summary, Whose};
-use ogv_core::{
-    Body, Code, Edit, Fate, FileId, FileView, Format, Kind, Level, OpId, RepoPath, Result, Signed, fail,
-};
-use ogv_edit::{Draft, Left, UNDO_KIND, UNDO_LABEL, needs_operations};
+use ogv_core::{Code, Edit, FileId, Kind, Level, OpId, RepoPath, Result, Signed, fail};
+use ogv_edit::{Chosen, Draft, Facts, UNDO_KIND, UNDO_LABEL, UndoPlanner};
 use serde::Serialize;
 
 use crate::files::files_of;
 use crate::history::moment::stamp_of;
 use crate::landing::operations::{Whole, id_of};
-use crate::undoing::later_work::Undos;
-use crate::undoing::planner::{Chosen, Planner, settler};
 use crate::{Client, Landed, Plan};
 
-/// Files, and operations, that are in memory at once.
-const BATCH: usize = 2048;
+/// Operations that are in memory at once.
+const BATCH: usize = 256;
 /// What a refusal lists of what had to be left.
 const LISTED: usize = 10;
 
@@ -185,21 +181,6 @@ impl Client {
         Ok(left.iter().take(LISTED).map(|it| format!("\n  {}: {}", it.path, it.reason)).collect())
     }
 
-    /// Format 1 applied a stale edit even to a deleted file, and its undos do not say what they made of that.
-    async fn refuse_old_redos(&self, view: &FileView, chosen: &[OpId], undos: &Undos) -> Result<()> {
-        let mut pairs = view.trace.iter().flat_map(|trace| trace.names.windows(2));
-        let is_restored = pairs.any(|it| it[0].deletes && !it[1].deletes);
-        let redone =
-            self.by_id(chosen.iter().copied().filter(|&op| is_restored && undos.has(op)).collect()).await?;
-        if let Some(old) = redone.values().find(|it| it.op.format == Format::One) {
-            fail!(
-                Invalid, "{} is an undo from feature level 0, which cannot be undone in {:?}, a restored file", old.id.short(), view.last_entry.path;
-                "name its other paths, and take that file's lines from `ogv log -p`"
-            );
-        }
-        Ok(())
-    }
-
     async fn undoing_passing(
         &self,
         filter: Filter,
@@ -242,7 +223,7 @@ impl Client {
         // One that edits a single file needs no closer look.
         let (plain, others): (Vec<_>, Vec<_>) =
             summaries.into_iter().partition(|it| it.kind == OpKind::Edits && it.files.len() == 1);
-        let (mut rest, mut size) = (&others[..], BATCH / 8);
+        let (mut rest, mut size) = (&others[..], BATCH);
         while !rest.is_empty() {
             let (batch, later) = rest.split_at(size.min(rest.len()));
             match self.choose_with_parts(&mut chosen, batch, with_merges).await {
@@ -333,32 +314,14 @@ impl Client {
             fail!(NotFound, "no operation that changes a file was chosen"; "the log lists them");
         }
         let (client, since) = (self.snapshot().await?, chosen.since.unwrap_or_default());
-        let (mut planner, mut unmet) =
-            (Planner::new(chosen, client.undos_since(since).await?), paths.to_vec());
-        let files = Vec::from_iter(planner.chosen.files.keys().copied());
-        planner.start(client.copies_of(&planner.undos, &planner.chosen.ops, &files).await?);
-        while let Some(reads) = planner.next_batch(BATCH) {
-            let mut views = client.within(client.traces(reads).await?, paths, since, &mut unmet).await?;
-            planner.sift(&mut views);
-            let leftovers = Box::pin(client.plan_files(&mut planner, &views)).await?;
-            Box::pin(client.follow_work(&mut planner, &views, leftovers)).await?;
-            if planner.end_batch() {
-                let Planner { draft, unsettled, chosen, undos, .. } = &mut planner;
-                let owed = client.hold_the_owed(draft, unsettled, &chosen.ops, undos).await?;
-                planner.spare(owed);
-            }
-            planner.start_again_if_outdated();
-        }
-        if let Some(path) = unmet.first() {
+        let mut planner = UndoPlanner::new(chosen, client.undos_since(since).await?, paths);
+        client.supplying(&mut Facts::default(), None, |facts| planner.plan(facts)).await?;
+        if let Some(path) = planner.unmet.first() {
             fail!(
                 Invalid, "{path:?} is not the path of anything that {what} changed";
                 "check the path, and undo one operation at a time"
             );
         }
-        planner.reopen_paths();
-        client.contest_paths(&mut planner.draft, &planner.over_paths).await?;
-        client.leave_the_blocked(&mut planner.draft, &planner.in_place).await?;
-        planner.spare_unreturned();
         client.move_back(&mut planner.draft, &planner.returns).await?;
         let (mut draft, planned) = planner.finish();
         if draft.is_empty() {
@@ -381,53 +344,6 @@ impl Client {
         Ok(plan)
     }
 
-    /// Has some files planned, with their histories. Gives the operations that have to go too.
-    async fn plan_files(&self, planner: &mut Planner, views: &[FileView]) -> Result<BTreeSet<OpId>> {
-        let mut fuller = self.with_histories(views, &planner.chosen.ops, &planner.undos).await?;
-        fuller.iter_mut().for_each(|(view, _)| planner.complete(view));
-        let needed = fuller.iter().flat_map(|(view, _)| needs_operations(view, &planner.chosen.ops));
-        let mut operations = self.with_claims(self.by_id(needed.collect()).await?).await?;
-        while let lacking = ogv_edit::lacking_originals(&operations)
-            && !lacking.is_empty()
-        {
-            operations.extend(self.by_id(lacking).await?);
-        }
-        let mut leftovers = BTreeSet::new();
-        for (view, earlier) in &fuller {
-            self.refuse_old_redos(view, &planner.chosen.files[&view.file], &planner.undos).await?;
-            leftovers.extend(planner.plan_file(view, earlier, &operations)?);
-        }
-        Ok(leftovers)
-    }
-
-    /// Tells a planner where decisions and undos have taken the chosen work of some files.
-    async fn follow_work(
-        &self,
-        planner: &mut Planner,
-        views: &[FileView],
-        leftovers: BTreeSet<OpId>,
-    ) -> Result<()> {
-        let mut placers = Vec::new();
-        for view in views {
-            for taken in self.taken_elsewhere(view, &planner.chosen.ops).await? {
-                if planner.follow_taken(view.file, &taken)
-                    && let Some(traced) = self.traces(vec![(view.file, taken.2.clone(), true)]).await?.pop()
-                {
-                    planner.join(traced, taken);
-                }
-            }
-            placers.extend(Box::pin(self.placers(view)).await?);
-        }
-        let dropped = views.iter().filter(|view| settler(view).is_some());
-        let dropped = BTreeSet::from_iter(dropped.map(|view| view.last_entry.path.clone()));
-        let occupants = self.occupants(dropped.clone(), &BTreeSet::new(), 1).await?.into_iter();
-        occupants.filter(|(_, path)| dropped.contains(path)).for_each(|(file, _)| planner.look_at(file));
-        let takers = planner.takers(views, placers);
-        self.by_id(leftovers).await?.values().for_each(|signed| planner.add_leftover(signed));
-        self.by_id(takers).await?.values().for_each(|signed| planner.follow(signed));
-        Ok(())
-    }
-
     /// A key takes back nothing in a file that it may not write, so it has no place to mark there.
     async fn unmark_the_forbidden(
         &self,
@@ -445,141 +361,6 @@ impl Client {
             }
         }
         Ok(())
-    }
-
-    /// The decisions that took `chosen` edits of a deleted file. Each comes with the file that it had been joined to, and
-    /// all the operations that it took there.
-    async fn taken_elsewhere(
-        &self,
-        view: &FileView,
-        chosen: &ogv_edit::Undone,
-    ) -> Result<Vec<(FileId, OpId, Vec<OpId>)>> {
-        let fates = view.fates.iter().filter(|_| view.entry.is_none());
-        let settlers =
-            fates.filter_map(|(_, fate)| if let Fate::Settled(by) = fate { Some(by.op) } else { None });
-        let mut found = Vec::new();
-        for (id, decision) in self.by_id(settlers.collect()).await? {
-            let taking = decision.op.edits().iter().filter(|edit| edit.keeps() == [view.file.0; 2]);
-            let taken = Vec::from_iter(taking.flat_map(Edit::settles));
-            // The change may have edited the other file too, and others' edits may have waited with it there.
-            let taken_in = |file: FileId| {
-                let there = files_of(&decision).zip(decision.op.edits()).filter(|(it, _)| *it == file);
-                there
-                    .flat_map(|(_, edit)| edit.settles())
-                    .chain(taken.iter().copied())
-                    .map(|it| it.op)
-                    .collect()
-            };
-            if taken.iter().any(|edit| chosen.contains_key(&edit.op)) {
-                found.extend(
-                    (&self.carriers(view).await? & &decision.op.files(id))
-                        .into_iter()
-                        .map(|file| (file, id, taken_in(file))),
-                );
-            }
-        }
-        Ok(found)
-    }
-
-    /// Leaves each file whose old path another has taken where it is, rather than have the whole undo held for it.
-    /// The files that are `in_place` have a path, so their lines can be taken back there.
-    async fn leave_the_blocked(&self, draft: &mut Draft, in_place: &BTreeSet<FileId>) -> Result<()> {
-        loop {
-            let names = draft.edits().filter(|edit| matches!(edit, Edit::Name { change: Some(_), .. }));
-            let names = BTreeMap::from_iter(names.map(|edit| {
-                (
-                    edit.file(Default::default()),
-                    edit.entry().filter(|it| !it.is_note()).map(|it| it.path.clone()),
-                )
-            }));
-            let mut wanted = BTreeMap::<RepoPath, Vec<FileId>>::new();
-            for (file, path) in names.iter().filter(|(file, _)| !draft.tolerant.contains(file)) {
-                path.iter().for_each(|path| wanted.entry(path.clone()).or_default().push(*file));
-            }
-            let contending = Vec::from_iter(draft.contending().map(|(file, path)| (file, path.clone())));
-            let asked = wanted.keys().chain(contending.iter().map(|(_, path)| path)).cloned().collect();
-            let held = self.occupants(asked, &names.keys().copied().collect(), 1).await?;
-            let above = BTreeSet::from_iter(
-                held.iter()
-                    .flat_map(|(_, path)| path.directories())
-                    .chain(wanted.keys().flat_map(RepoPath::directories)),
-            );
-            let held = BTreeSet::from_iter(held.into_iter().map(|(_, path)| path));
-            let mut blocked = Vec::new();
-            for (path, files) in &wanted {
-                let is_taken = above.contains(path)
-                    || path.directories().chain([path.clone()]).any(|it| held.contains(&it));
-                blocked.extend(files.iter().skip(usize::from(!is_taken)).map(|file| (*file, path.clone())));
-            }
-            // A tolerant file waits for a taken path. But beneath another file it would win, and push that out.
-            if blocked.is_empty() {
-                let is_file = |path: RepoPath| held.contains(&path) || wanted.contains_key(&path);
-                blocked.extend(contending.into_iter().filter(|(_, path)| path.directories().any(is_file)));
-            }
-            if blocked.is_empty() {
-                return Ok(());
-            }
-            for (file, path) in blocked {
-                draft.undoing.outdone.insert(file);
-                if !(in_place.contains(&file) && draft.stay(file)) {
-                    draft.forget(file);
-                    draft.undoing.targets.remove(&file);
-                }
-                draft
-                    .account
-                    .left
-                    .push((Left { path, line: None, reason: "another file has that path now".into() }, None));
-            }
-        }
-    }
-
-    /// Some operations, and for each part among them a claim that lists it.
-    pub(crate) async fn with_claims(
-        &self,
-        mut operations: BTreeMap<OpId, Signed>,
-    ) -> Result<BTreeMap<OpId, Signed>> {
-        let is_part = |it: &&Signed| matches!(it.op.body, Body::Part(_));
-        let mut parts = BTreeSet::from_iter(operations.values().filter(is_part).map(|it| it.id));
-        while let Some(part) = parts.pop_first() {
-            let head = self.operation(self.whole_of(part).await?).await?;
-            crate::landing::operations::parts_of(&head).iter().for_each(|listed| _ = parts.remove(listed));
-            operations.insert(head.id, head);
-        }
-        Ok(operations)
-    }
-
-    /// The files that are within `paths`, or have been at some time `since`. With no paths, all of them.
-    /// It takes each path that has a file out of `unmet`.
-    async fn within(
-        &self,
-        mut views: Vec<FileView>,
-        paths: &[RepoPath],
-        since: u64,
-        unmet: &mut Vec<RepoPath>,
-    ) -> Result<Vec<FileView>> {
-        let is_within = |path: &RepoPath| paths.is_empty() || paths.iter().any(|it| path.is_within(it));
-        let inside = views.iter().filter(|view| is_within(&view.last_entry.path));
-        let mut inside = BTreeSet::from_iter(inside.map(|view| view.file));
-        unmet.retain(|path| !views.iter().any(|view| view.last_entry.path.is_within(path)));
-        let renamed = views.iter().filter(|view| view.source(view.named_by).stamp >= since);
-        let renamed = renamed.filter(|view| !unmet.is_empty() || !inside.contains(&view.file));
-        let mut namings = Vec::from_iter(renamed.map(|view| (view.file, view.source(view.named_by).edit)));
-        while !namings.is_empty() {
-            let operations = self.by_id(namings.iter().map(|(_, edit)| edit.op).collect()).await?;
-            for (file, id) in std::mem::take(&mut namings) {
-                let op = &operations[&id.op].op;
-                let edit = op.edits().get(id.index as usize);
-                if let Some(entry) = edit.and_then(Edit::entry).filter(|it| is_within(&it.path)) {
-                    inside.insert(file);
-                    unmet.retain(|path| !entry.path.is_within(path));
-                }
-                if let Some(Edit::Name { change: Some(change), .. }) = edit.filter(|_| op.stamp >= since) {
-                    namings.push((file, change.spends));
-                }
-            }
-        }
-        views.retain(|view| inside.contains(&view.file));
-        Ok(views)
     }
 }
 

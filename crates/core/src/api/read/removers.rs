@@ -9,7 +9,7 @@ use crate::{EditId, FileId, OpId};
 pub const UNDER_WAY_MS: u64 = 1000;
 
 /// A later edit may have wiped out every mark of such a removal, so no view of the file shows it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Removals {
     pub file: FileId,
     /// Edits that the author had seen. The search starts [`UNDER_WAY_MS`] before the last of them.

@@ -222,21 +222,11 @@ impl Snapshot {
         Ok(heir.map(|(file, _)| file))
     }
 
-    /// The other files into which the change that deleted this one carried lines.
-    pub(crate) async fn carriers(&self, view: &FileView) -> Result<BTreeSet<FileId>> {
-        if view.entry.is_some() || view.gaps.is_empty() {
-            return Ok(BTreeSet::new());
-        }
-        let deleting = self.change_of(view.source(view.named_by).edit.op).await?.operations;
-        let edits = deleting.iter().flat_map(|signed| files_of(signed).zip(signed.op.edits()));
-        let carrying = edits.filter(|(file, edit)| *file != view.file && !edit.terms().credits.is_empty());
-        Ok(carrying.map(|(file, _)| file).collect())
-    }
-
     /// The file at another path in which a deleted one's lines live on, as when a decision has joined the two.
     pub(crate) async fn joined_to(&self, view: &FileView) -> Result<Option<FileView>> {
-        let reads =
-            self.carriers(view).await?.into_iter().map(|file| (Target::File(file), Wanted::default()));
+        let Some(deleter) = ogv_edit::deleter(view) else { return Ok(None) };
+        let carriers = ogv_edit::carriers(view, &self.change_of(deleter).await?.operations);
+        let reads = carriers.into_iter().map(|file| (Target::File(file), Wanted::default()));
         let lines = |it: &FileView| {
             BTreeSet::from_iter(
                 items(&it.lines.origins).map(|(writer, number)| (it.source(writer).edit, number)),

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 
 use ogv_core::api::Target;
 use ogv_core::{EditId, FileView, Note, NoteSet, OpId, RepoPath, Result, Wanted};
+use ogv_edit::deletes;
 
 use super::NOTES_PER_PATH;
 use crate::Snapshot;
 use crate::history::log::no_lines;
-use crate::undoing::undone_paths::deletes;
 
 impl Snapshot {
     /// The notes that a late path may have to follow, from those that are `standing` above it, and those of them that its

@@ -1,4 +1,4 @@
-//! Which files an undo on main touches, and what it takes back in each. It reads nothing: [`crate::undoing::undo`] brings it the facts.
+//! Which files an undo on main touches, and what it takes back in each. [`undo_stages`](super::undo_stages) has the order of its steps.
 //!
 //! It goes through the files in batches. A file's history can show that more belongs to the undo, such as a decision that
 //! took a chosen edit elsewhere. If that bears on a file which is planned already, all are planned again.
@@ -7,16 +7,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::filing::{Tag, conflict_id};
 use ogv_core::{Edit, EditId, Fate, FileId, FileView, OpId, RepoPath, Result, Signed};
-use ogv_edit::{Draft, Earlier, Undone, Unsettled, adopter, first_writers, outlived, trace_joined};
 
-use crate::files::files_of;
-use crate::landing::operations::id_of;
-use crate::undoing::later_work::Undos;
-use crate::undoing::undone_paths::{PathDecisions, deletes};
+use crate::plan::operations::{deleter, deletes, files_of, id_of};
+use crate::plan::undo_stages::Stage;
+use crate::plan::undone_paths::PathDecisions;
+use crate::plan::undos::Undos;
+use crate::{Draft, Earlier, Loss, Undone, Unsettled, adopter, first_writers, outlived, trace_joined};
 
 /// The chosen operations, and what they touch.
 #[derive(Default)]
-pub(crate) struct Chosen {
+pub struct Chosen {
     /// Each with the change that it is a part of.
     pub ops: Undone,
     /// Those that edit each file.
@@ -79,21 +79,31 @@ impl Chosen {
     }
 }
 
+/// A file in which a decision has made some operations' edits of another again, that decision, and those operations.
+pub(super) type Taken = (FileId, OpId, Vec<OpId>);
+
 /// What planning has found out about one file.
 struct Planned {
     path: RepoPath,
     /// The lines that it takes out, and the held edits that it drops.
-    removed: Vec<ogv_edit::Loss>,
-    dropped: Vec<ogv_edit::Loss>,
+    removed: Vec<Loss>,
+    dropped: Vec<Loss>,
     /// The operations whose new files it may have been made of.
     made_of: BTreeSet<OpId>,
 }
 
 #[derive(Default)]
-pub(crate) struct Planner {
-    pub chosen: Chosen,
-    pub undos: Undos,
+pub struct UndoPlanner {
+    pub(super) chosen: Chosen,
+    pub(super) undos: Undos,
     pub draft: Draft,
+    pub(super) stage: Stage,
+    /// With none, all files.
+    pub(super) paths: Vec<RepoPath>,
+    /// Those of them that no file has been within so far.
+    pub unmet: Vec<RepoPath>,
+    /// The earliest stamp of the operations that it was given.
+    pub(super) since: u64,
     /// The files that are still to be planned, and those that have been since the last fresh start.
     todo: Vec<FileId>,
     done: BTreeSet<FileId>,
@@ -116,33 +126,34 @@ pub(crate) struct Planner {
     namings: BTreeMap<FileId, (u64, EditId)>,
     /// The same, or a later edit if the file gets that one's path back.
     pub returns: BTreeMap<FileId, (u64, EditId)>,
-    pub over_paths: PathDecisions,
+    pub(super) over_paths: PathDecisions,
     /// The files that have a path, so that their lines can be taken back there.
-    pub in_place: BTreeSet<FileId>,
+    pub(super) in_place: BTreeSet<FileId>,
     /// The files in which something is left, and those that have never been in the tree.
     partial: BTreeSet<FileId>,
     waiting: BTreeSet<FileId>,
     /// Where an undo is undone, the edits whose decisions stand undone after that.
-    pub unsettled: BTreeMap<FileId, Vec<Unsettled>>,
+    pub(super) unsettled: BTreeMap<FileId, Vec<Unsettled>>,
     /// A deleted file is not worth an undo of its own, but must not keep half of a change.
     edits_deleted: bool,
     leaves_deleted: bool,
 }
 
-impl Planner {
+impl UndoPlanner {
     /// `undos` are those that may have come after the chosen operations.
-    pub fn new(mut chosen: Chosen, undos: Undos) -> Self {
+    pub fn new(mut chosen: Chosen, undos: Undos, paths: &[RepoPath]) -> Self {
         // An undo may have voided edits in a file that it had no need to change.
         for (file, op) in undos.files_of(&chosen.ops) {
             if !chosen.has(file, op) {
                 chosen.add_file(file, op, false);
             }
         }
-        Self { chosen, undos, ..Self::default() }
+        let (since, paths) = (chosen.since.unwrap_or_default(), paths.to_vec());
+        Self { chosen, undos, since, unmet: paths.clone(), paths, ..Self::default() }
     }
 
     /// Begins, given the copies that undos have made of the chosen changes, each with its claim.
-    pub fn start(&mut self, copies: Vec<(Signed, OpId)>) {
+    pub(super) fn start(&mut self, copies: Vec<(Signed, OpId)>) {
         for (copy, whole) in copies {
             self.chosen.add(&copy, whole);
             self.undos.part_from(copy.id);
@@ -152,7 +163,7 @@ impl Planner {
     }
 
     /// The next files, each with the operations to trace there and whether its lines are needed.
-    pub fn next_batch(&mut self, size: usize) -> Option<Vec<(FileId, Vec<OpId>, bool)>> {
+    pub(super) fn next_batch(&mut self, size: usize) -> Option<Vec<(FileId, Vec<OpId>, bool)>> {
         let Chosen { files, only_moved, .. } = &self.chosen;
         let batch = self.todo.split_off(self.todo.len().saturating_sub(size)).into_iter();
         let reads = batch.map(|file| (file, files[&file].clone(), only_moved.get(&file) != Some(&true)));
@@ -160,7 +171,7 @@ impl Planner {
     }
 
     /// Leaves out what the chosen operations [only held](Chosen::only_held).
-    pub fn sift(&mut self, views: &mut Vec<FileView>) {
+    pub(super) fn sift(&mut self, views: &mut Vec<FileView>) {
         let chosen = &self.chosen;
         views.retain(|view| !chosen.only_held(view) || chosen.files[&view.file] != [view.file.0.op]);
         for view in views.iter().filter(|view| chosen.only_held(view)) {
@@ -169,14 +180,14 @@ impl Planner {
     }
 
     /// Adds to a file's trace those of the files that were joined to it.
-    pub fn complete(&self, view: &mut FileView) {
+    pub(super) fn complete(&self, view: &mut FileView) {
         let others = self.joined.get(&view.file).into_iter().flat_map(BTreeMap::values);
         others.for_each(|other| trace_joined(view, other));
     }
 
     /// Plans one file. Gives the operations that have to go too: with the last undo of a decision goes what an earlier
     /// one has had to leave in place for it.
-    pub fn plan_file(
+    pub(super) fn plan_file(
         &mut self,
         view: &FileView,
         earlier: &[Earlier],
@@ -236,38 +247,39 @@ impl Planner {
         self.todo.extend((!self.chosen.files.contains_key(&file)).then_some(file));
     }
 
-    /// A decision has made some operations' edits of the file `from` again in `file`. Says whether that needs their trace.
-    pub fn follow_taken(
-        &mut self,
-        from: FileId,
-        (file, decision, taken): &(FileId, OpId, Vec<OpId>),
-    ) -> bool {
-        self.visit(*file);
-        self.chosen.add_file(*file, *decision, false);
-        if !taken.iter().all(|op| self.chosen.ops.contains_key(op)) {
-            let is_known = self.joined.get(file).is_some_and(|it| it.contains_key(&(from, *decision)));
-            return !is_known && !self.chosen.ops.contains_key(decision);
-        }
-        let undone = self.copies.entry(*file).or_insert_with(|| self.chosen.ops.clone());
-        self.is_outdated |= undone.insert(*decision, *decision).is_none() && self.done.contains(file);
-        false
+    /// Whether a decision has made chosen edits of the file `from` again among others, whose trace it then needs.
+    pub(super) fn joins(&self, from: FileId, (file, decision, taken): &Taken) -> bool {
+        let is_known = self.joined.get(file).is_some_and(|it| it.contains_key(&(from, *decision)));
+        !is_known && !self.chosen.ops.contains_key(decision) && !self.are_chosen(taken)
     }
 
-    pub fn join(&mut self, traced: FileView, (file, decision, taken): (FileId, OpId, Vec<OpId>)) {
-        self.joined.entry(file).or_default().insert((traced.file, decision), traced);
-        taken.into_iter().for_each(|op| self.chosen.add_file(file, op, false));
-        self.is_outdated |= self.done.contains(&file);
+    fn are_chosen(&self, ops: &[OpId]) -> bool {
+        ops.iter().all(|op| self.chosen.ops.contains_key(op))
+    }
+
+    /// It is given the trace of the other file if the decision [joins](Self::joins) the two.
+    pub(super) fn follow_taken(&mut self, (file, decision, taken): Taken, traced: Option<FileView>) {
+        self.visit(file);
+        self.chosen.add_file(file, decision, false);
+        if self.are_chosen(&taken) {
+            let undone = self.copies.entry(file).or_insert_with(|| self.chosen.ops.clone());
+            self.is_outdated |= undone.insert(decision, decision).is_none() && self.done.contains(&file);
+        } else if let Some(traced) = traced {
+            self.joined.entry(file).or_default().insert((traced.file, decision), traced);
+            taken.into_iter().for_each(|op| self.chosen.add_file(file, op, false));
+            self.is_outdated |= self.done.contains(&file);
+        }
     }
 
     /// Has it look at a file at the path of a dropped one. An undo holds that again as another file.
-    pub fn look_at(&mut self, file: FileId) {
+    pub(super) fn look_at(&mut self, file: FileId) {
         self.visit(file);
         self.chosen.files.entry(file).or_default();
     }
 
     /// The operations that may have taken chosen work out of these files, and that it has not followed yet. `placers` have
     /// given them their paths.
-    pub fn takers(&mut self, views: &[FileView], placers: Vec<OpId>) -> BTreeSet<OpId> {
+    pub(super) fn takers(&mut self, views: &[FileView], placers: Vec<OpId>) -> BTreeSet<OpId> {
         let Self { chosen, undos, decisions, .. } = self;
         let takers = views.iter().flat_map(|view| {
             let is_its_own = chosen.ops.contains_key(&view.file.0.op) && !chosen.only_held(view);
@@ -278,14 +290,14 @@ impl Planner {
         takers.chain(placers).filter(|&it| !chosen.ops.contains_key(&it) && decisions.insert(it)).collect()
     }
 
-    /// Takes back what [`Planner::plan_file`] has asked for too.
-    pub fn add_leftover(&mut self, signed: &Signed) {
+    /// Takes back what [`UndoPlanner::plan_file`] has asked for too.
+    pub(super) fn add_leftover(&mut self, signed: &Signed) {
         self.chosen.add(signed, id_of(signed));
         self.is_outdated = true;
     }
 
-    /// Follows chosen work to wherever one of the [takers](Planner::takers) has put it.
-    pub fn follow(&mut self, signed: &Signed) {
+    /// Follows chosen work to wherever one of the [takers](UndoPlanner::takers) has put it.
+    pub(super) fn follow(&mut self, signed: &Signed) {
         let ops = &self.chosen.ops;
         let credited = |edit: &Edit| {
             let writers = edit.terms().credits.iter().map(|it| it.lines.edit.op);
@@ -347,8 +359,8 @@ impl Planner {
         }
     }
 
-    /// Ends a batch. Says whether all is planned, so that it is time to ask which edits are [owed](crate::undoing::reopened).
-    pub fn end_batch(&mut self) -> bool {
+    /// Ends a batch. Says whether all is planned, so that it is time to ask which edits are [owed](super::reopened).
+    pub(super) fn end_batch(&mut self) -> bool {
         if self.todo.is_empty() && self.leaves_deleted && !self.edits_deleted && !self.draft.is_empty() {
             (self.edits_deleted, self.is_outdated) = (true, true);
         }
@@ -361,11 +373,11 @@ impl Planner {
     }
 
     /// Has it drop none of these held copies.
-    pub fn spare(&mut self, copies: BTreeSet<EditId>) {
+    pub(super) fn spare(&mut self, copies: BTreeSet<EditId>) {
         copies.into_iter().for_each(|copy| self.is_outdated |= self.draft.undoing.spared.insert(copy));
     }
 
-    pub fn start_again_if_outdated(&mut self) {
+    pub(super) fn start_again_if_outdated(&mut self) {
         if std::mem::take(&mut self.is_outdated) {
             self.draft.undoing.spared = std::mem::take(&mut self.draft).undoing.spared.clone();
             self.todo = self.chosen.files.keys().copied().collect();
@@ -374,7 +386,7 @@ impl Planner {
     }
 
     /// Where a decision gave a file's path to another, undoing it sets the two against each other again.
-    pub fn reopen_paths(&mut self) {
+    pub(super) fn reopen_paths(&mut self) {
         let restored = self.draft.edits().filter(|edit| matches!(edit, Edit::Name { .. }));
         let contending = Vec::from_iter(restored.filter_map(|edit| {
             let (file, named) = (edit.file(Default::default()), self.chosen.named.get(&edit.entry()?.path)?);
@@ -391,7 +403,7 @@ impl Planner {
     }
 
     /// Like any copy that an undo holds, a new file stays unless its lines are all back where they were.
-    pub fn spare_unreturned(&mut self) {
+    pub(super) fn spare_unreturned(&mut self) {
         let Self { chosen, draft, files, .. } = self;
         let partial = self.partial.union(&draft.undoing.outdone).filter_map(|it| files.get(it));
         let unreturned = BTreeSet::from_iter(partial.flat_map(|it| it.made_of.iter().copied()));
@@ -427,8 +439,7 @@ impl Planner {
 
 /// The operation that may have carried the lines of a file into another, if the chosen ones wrote in it.
 fn taker(view: &FileView, chosen: &Chosen) -> Option<OpId> {
-    let deleter = (view.entry.is_none() && !view.gaps.is_empty()).then(|| view.source(view.named_by).edit.op);
-    settler(view).or(deleter).filter(|op| !chosen.ops.contains_key(op))
+    settler(view).or(deleter(view)).filter(|op| !chosen.ops.contains_key(op))
 }
 
 /// The operations that gave a file a name as they settled a chosen edit of it.

@@ -7,11 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 use std::mem::discriminant;
 
-use ogv_core::{Edit, EditId, Fate, FileId, Manner, OpId, Result, Signed};
-use ogv_edit::{Draft, UNDO_LABEL, Undone, Unsettled, adopter, left_undone, settled_anew};
+use ogv_core::{Edit, EditId, Fate, FileId, Manner, OpId, Signed};
 
-use crate::Client;
-use crate::undoing::later_work::{Undos, copied_by};
+use crate::plan::facts::{Facts, Planning, owned};
+use crate::plan::operations::copied_by;
+use crate::plan::undos::Undos;
+use crate::{Draft, UNDO_LABEL, Undone, Unsettled, adopter, left_undone, settled_anew};
 
 /// What an undo's draft lacks, if it is to lose no edit.
 #[derive(Default)]
@@ -24,41 +25,41 @@ struct Owed {
     decided: BTreeSet<EditId>,
 }
 
-impl Client {
+impl Facts {
     /// Makes `draft` hold again whichever of `unsettled` has no copy left, and gives the copies that it must not drop.
-    pub(crate) async fn hold_the_owed(
+    pub(crate) fn hold_the_owed(
         &self,
         draft: &mut Draft,
         unsettled: &BTreeMap<FileId, Vec<Unsettled>>,
         chosen: &Undone,
         undos: &Undos,
-    ) -> Result<BTreeSet<EditId>> {
+    ) -> Planning<BTreeSet<EditId>> {
         if unsettled.is_empty() {
             return Ok(BTreeSet::new());
         }
-        let Owed { spared, lost, decided } = self.owed(draft, unsettled, chosen, undos).await?;
-        draft.leave_settled(|edit| decided.contains(&edit));
+        let Owed { spared, lost, decided } = self.owed(draft, unsettled, chosen, undos)?;
         let short = unsettled.values().flatten().filter(|it| it.edits().any(|edit| lost.contains(&edit)));
         let short = Vec::from_iter(short);
         let needed = BTreeSet::from_iter(short.iter().flat_map(|it| it.edits()).map(|edit| edit.op));
-        let operations = self.with_claims(self.by_id(needed).await?).await?;
+        let operations = owned(self.with_claims(needed)?);
+        draft.leave_settled(|edit| decided.contains(&edit));
         short.into_iter().try_for_each(|each| draft.hold_again(each, &lost, &operations))?;
         Ok(spared)
     }
 
-    async fn owed(
+    fn owed(
         &self,
         draft: &Draft,
         unsettled: &BTreeMap<FileId, Vec<Unsettled>>,
         chosen: &Undone,
         undos: &Undos,
-    ) -> Result<Owed> {
-        let copies = self.copies_from(unsettled.keys().copied().collect(), undos).await?;
+    ) -> Planning<Owed> {
+        let copies = self.copies_from(unsettled.keys().copied().collect(), undos)?;
         let first = |edit| successors(Some(edit), |it| Some(copies.get(it)?.1)).last().unwrap_or(edit);
         let mut reads = BTreeMap::<FileId, BTreeSet<OpId>>::new();
         copies.iter().for_each(|(copy, (file, _))| _ = reads.entry(*file).or_default().insert(copy.op));
         let reads = Vec::from_iter(reads.into_iter().map(|(file, ops)| (file, Vec::from_iter(ops), false)));
-        let files = self.with_histories(&self.traces(reads).await?, chosen, undos).await?;
+        let files = self.with_histories(&self.traces(reads)?, chosen, undos)?;
 
         let dropped = BTreeSet::from_iter(draft.edits().flat_map(Edit::settles));
         // By their first originals: the edits that need nothing, and the copies that the draft drops.
@@ -107,18 +108,18 @@ impl Client {
     }
 
     /// The copies that the undos of some files have made, and so on from those. Each has its file and its original.
-    async fn copies_from(
+    fn copies_from(
         &self,
         mut files: BTreeSet<FileId>,
         undos: &Undos,
-    ) -> Result<BTreeMap<EditId, (FileId, EditId)>> {
+    ) -> Planning<BTreeMap<EditId, (FileId, EditId)>> {
         let (mut found, mut seen) = (Vec::new(), BTreeSet::new());
         while !files.is_empty() {
             let ops = std::mem::take(&mut files).into_iter().flat_map(|file| undos.ops_in(file));
             let ops = BTreeSet::from_iter(ops.filter(|&op| seen.insert(op)));
-            for (op, signed) in self.by_id(ops).await? {
+            for (op, signed) in self.by_id(ops)? {
                 for (index, edit) in (0..).zip(signed.op.edits()) {
-                    let (id, Some(original)) = (EditId { op, index }, original(&signed, edit)) else {
+                    let (id, Some(original)) = (EditId { op, index }, original(signed, edit)) else {
                         continue;
                     };
                     files.extend(matches!(edit, Edit::Create { .. }).then_some(edit.file(id)));
@@ -127,7 +128,7 @@ impl Client {
             }
         }
         // An undo that restores a file names the edits of its lines in the same way.
-        let originals = self.by_id(found.iter().map(|(_, _, original, _)| original.op).collect()).await?;
+        let originals = self.by_id(found.iter().map(|(_, _, original, _)| original.op).collect())?;
         found.retain(|(_, _, EditId { op, index }, kind)| {
             originals[op].op.edits().get(*index as usize).map(discriminant) == Some(*kind)
         });

@@ -221,7 +221,17 @@ impl Peers {
 
     /// Ends when a call to `node` should go elsewhere too: after `delay`, or sooner if the node has stopped. A long
     /// read on an overloaded node is given more time.
-    pub async fn overdue(&self, node: NodeId, delay: Duration) {
+    pub fn overdue(&self, node: NodeId, delay: Duration) -> impl Future<Output = ()> {
+        self.overdue_unless(node, delay, || false)
+    }
+
+    /// The same, and a call is given that time too if by then its lateness `is_explained` otherwise.
+    pub(super) async fn overdue_unless(
+        &self,
+        node: NodeId,
+        delay: Duration,
+        is_explained: impl FnOnce() -> bool,
+    ) {
         let stopped = async {
             let mut pause = LATE + self.distance(node);
             while !self.has_stopped(node) {
@@ -232,7 +242,7 @@ impl Peers {
             }
         };
         let mut stopped = std::pin::pin!(stopped);
-        if timeout(delay, &mut stopped).await.is_err() && errand::is_overloaded() {
+        if timeout(delay, &mut stopped).await.is_err() && (errand::is_overloaded() || is_explained()) {
             timeout(OVERLOAD_PATIENCE, stopped).await.ok();
         }
     }

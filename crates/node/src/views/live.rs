@@ -5,7 +5,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use ogv_core::api::Target;
-use ogv_core::{Code, Cut, Error, Hash, Result, ShardSet, Token, Wanted, WantedConflicts, codec, fail};
+use ogv_core::{
+    Code, Cut, Error, Hash, OpId, Position, Result, ShardSet, Token, Wanted, WantedConflicts, codec, fail,
+};
 use ogv_disk::blocking;
 use ogv_net::{Lease, Need};
 use ogv_view::{Catalog, Help, Slice, Snapshot, View};
@@ -42,7 +44,7 @@ pub struct LiveView {
     /// Held while packs are applied.
     applying: Arc<tokio::sync::Mutex<()>>,
     applied: Arc<Notify>,
-    waiters: Arc<Waiters>,
+    waiters: Arc<(Waiters<Position>, Waiters<OpId>)>,
     pub scheduler: Arc<Scheduler>,
     /// Whether an audit has asked for that since this node last considered one of its own.
     pub was_audited: AtomicBool,
@@ -150,7 +152,9 @@ impl LiveView {
             if is_gaining { view.backfill(help, slices) } else { view.apply_with(help, slices) }
         };
         sized(weight, apply).await?;
-        self.waiters.wake(&self.view.cut());
+        let (cut, (for_packs, for_attempts)) = (self.view.cut(), &*self.waiters);
+        for_packs.wake(|pack| cut.contains(pack));
+        for_attempts.wake(|attempt| self.view.is_over(attempt));
         self.applied.notify_waiters();
         Ok(())
     }
@@ -268,6 +272,7 @@ impl LiveView {
         self.scheduler.budget.charge(bytes)
     }
 
+    /// Every batch wakes it, so it is not for what many may wait for at once.
     pub async fn until(&self, is_enough: impl Fn(&Cut) -> bool) -> Arc<Cut> {
         loop {
             let (applied, cut) = (self.applied.notified(), self.view.cut());
@@ -276,6 +281,15 @@ impl LiveView {
             }
             applied.await;
         }
+    }
+
+    /// Returns once nobody need wait for any of these attempts.
+    pub async fn until_over(&self, attempts: &[OpId]) {
+        self.waiters.1.until(|| attempts.iter().copied().find(|&it| !self.view.is_over(it))).await
+    }
+
+    pub async fn until_ended(&self, attempt: OpId) {
+        self.waiters.1.until(|| (!self.view.has_ended(attempt)).then_some(attempt)).await
     }
 
     /// Whether it lacks `packs`, and will for longer than a request would wait.
@@ -306,8 +320,12 @@ impl LiveView {
         if cut.covers(packs) {
             return Ok(cut);
         }
-        match timeout(REACH_WAIT, self.waiters.until(packs, || self.view.cut())).await {
-            Ok(cut) => Ok(cut),
+        let lacking = || {
+            let cut = self.view.cut();
+            packs.iter().find(|&pack| !cut.contains(pack))
+        };
+        match timeout(REACH_WAIT, self.waiters.0.until(lacking)).await {
+            Ok(()) => Ok(self.view.cut()),
             Err(_) => fail!(
                 Behind,
                 "this region does not have all that the token or the parents name yet; try again"

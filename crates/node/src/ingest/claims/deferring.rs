@@ -33,7 +33,7 @@ impl Deferrals {
             let is_clear = self.has(older, rival)
                 || tokio::select! {
                     biased;
-                    _ = live.until(|_| live.view.is_over(rival)) => true,
+                    () = live.until_over(std::slice::from_ref(&rival)) => true,
                     () = changed => false,
                 };
             rivals.pop_if(|_| is_clear);

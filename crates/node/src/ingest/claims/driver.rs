@@ -499,7 +499,7 @@ impl Driver {
         let changed = tokio::select! {
             biased;
             changed = self.ask_witnesses(own, cut) => changed,
-            _ = self.live.until(|_| self.live.view.has_ended(id)) => Vec::new(),
+            () = self.live.until_ended(id) => Vec::new(),
         };
         if own.may_void && changed.is_empty() {
             self.end(own, None).await?;
@@ -737,9 +737,7 @@ impl Driver {
     }
 
     async fn are_over_within(&self, time: Duration, attempts: &[OpId]) -> bool {
-        timeout(time, self.live.until(|_| attempts.iter().all(|&it| self.live.view.is_over(it))))
-            .await
-            .is_ok()
+        timeout(time, self.live.until_over(attempts)).await.is_ok()
     }
 
     /// Waits a moment for some attempts to end, and says whether all have. If not, it tells those who could end them.

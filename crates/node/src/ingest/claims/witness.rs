@@ -234,7 +234,7 @@ impl Claims {
             let declined = tokio::select! {
                 biased;
                 declined = trying => declined?,
-                _ = live.until(|_| live.view.has_ended(attempt)) => Some(Vec::new()),
+                () = live.until_ended(attempt) => Some(Vec::new()),
             };
             if let Some(changed) = declined {
                 return Ok(Err(changed));

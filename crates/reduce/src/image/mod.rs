@@ -202,8 +202,11 @@ impl Image {
 
     /// An edit of this operation that has a live gap.
     fn maker_of(&self, op: OpId) -> Option<Known> {
-        let mut makers = self.gaps.iter().map(|run| self.source_at(run.edit));
-        makers.find(|source| step::is_of(source, op)).map(step::known_at)
+        // Most questions are about a new edit, and each source of a large base is a miss of the processor's cache.
+        let makers =
+            |in_tail| self.gaps.iter().filter(move |run| (run.edit as usize >= self.base.len()) == in_tail);
+        let mut sources = makers(true).chain(makers(false)).map(|run| self.source_at(run.edit));
+        sources.find(|source| step::is_of(source, op)).map(step::known_at)
     }
 
     fn gap_count(&self) -> u32 {

@@ -7,10 +7,12 @@ use std::time::Duration;
 
 use ogv_core::{Code, Error, Result};
 
+use crate::is_other_release;
+
 /// Tries `candidates` in order: the next one at once after a retryable error, or after `delay` of silence,
 /// while earlier attempts go on. The first success or final error wins. If all fail, the error is the
 /// first that says more than `Unavailable`. A stranger at one address says nothing of the others, so `Untrusted` is
-/// not final here.
+/// not final here, and nor is a node of another release.
 pub async fn hedged<C, T, F>(
     candidates: impl IntoIterator<Item = C>,
     delay: Duration,
@@ -63,7 +65,9 @@ where
         };
         match outcome {
             Some(Err(error)) if Some(error.code) == stays_at && running.is_empty() => return Err(error),
-            Some(Err(error)) if error.retryable() || error.code == Code::Untrusted => {
+            Some(Err(error))
+                if error.retryable() || error.code == Code::Untrusted || is_other_release(&error) =>
+            {
                 failure = failure.filter(|earlier| earlier.code != Code::Unavailable).or(Some(error));
             }
             Some(outcome) => return outcome,

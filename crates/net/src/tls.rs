@@ -23,21 +23,18 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use crate::certificates::{NODE_NAME, unusable};
 use crate::proxy::Proxy;
 use crate::tuning::HANDSHAKE;
-use crate::{Connection, Identity, Network, Pin, unavailable};
+use crate::{Connection, Identity, Network, Pin, other_release, release, unavailable};
 
-macro_rules! with_release {
-    ($prefix:literal) => {
-        concat!($prefix, env!("CARGO_PKG_VERSION_MAJOR"), ".", env!("CARGO_PKG_VERSION_MINOR"))
-    };
-}
-
-/// Both ends of a connection must have this in common, as messages change between releases.
-pub const RELEASE: &str = with_release!("");
-const CLIENT: &[u8] = with_release!("ogv/").as_bytes();
-const PEER: &[u8] = with_release!("ogv-peer/").as_bytes();
+/// Nodes of every release meet, as each of their messages says which releases can read it.
+pub const PEER: &str = "ogv-pact/1";
 /// Clients before 0.4 would take a failed handshake for a node that is down, so they are let in and told.
 const EARLIER_CLIENT: &[u8] = b"ogv/1";
 const BINDING_LABEL: &[u8] = b"EXPORTER-ogv-binding";
+
+/// A client and its node have the release in common, as their messages change with it.
+fn client_protocol() -> Vec<u8> {
+    format!("ogv/{}", release()).into()
+}
 
 pub type TlsStream = tokio_rustls::TlsStream<TcpStream>;
 
@@ -53,14 +50,14 @@ pub struct Tls {
 impl Tls {
     /// For a client of the cluster with this pin.
     pub fn client(pin: Pin) -> Self {
-        Self::speaking(CLIENT, trusting(pin).with_no_client_auth())
+        Self::speaking(&client_protocol(), trusting(pin).with_no_client_auth())
     }
 
     /// For a node, to reach the others.
     pub fn peer(identity: &Identity) -> Result<Self> {
         let config =
             trusting(identity.pin()?).with_client_auth_cert(identity.chain()?, identity.private_key()?);
-        Ok(Self::speaking(PEER, config.map_err(unusable)?))
+        Ok(Self::speaking(PEER.as_bytes(), config.map_err(unusable)?))
     }
 
     /// For the HTTP API of the cluster with this pin, through [`Tls::stream`]: `h2` or `http/1.1`.
@@ -93,7 +90,7 @@ impl Tls {
     }
 
     fn is_peer(&self) -> bool {
-        self.connector.config().alpn_protocols == [PEER]
+        self.connector.config().alpn_protocols == [PEER.as_bytes()]
     }
 
     fn explain(&self, address: &str, cause: io::Error) -> Error {
@@ -107,11 +104,10 @@ impl Tls {
                 );
                 Error::new(if is_peer { Code::Unavailable } else { Code::Untrusted }, message)
             }
-            Some(rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol)) => Error::new(
-                if is_peer { Code::Unavailable } else { Code::UnsupportedVersion },
-                format!("this is ogv {RELEASE}, and the node at {address} runs another release"),
-            )
-            .with_hint("upgrade the older of the two: all nodes and clients must run one release"),
+            Some(rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol)) => match is_peer {
+                true => unavailable(format!("the node at {address} runs a release before 0.6")),
+                false => other_release(release(), address),
+            },
             _ => unavailable(format!("cannot connect to {address}: {cause}"))
                 .with_hint("check that the node is running"),
         }
@@ -153,7 +149,8 @@ impl Acceptor {
             .with_client_cert_verifier(verifier.build().map_err(unusable)?)
             .with_single_cert(identity.chain()?, identity.private_key()?)
             .map_err(unusable)?;
-        config.alpn_protocols = [CLIENT, PEER, EARLIER_CLIENT, b"h2", b"http/1.1"].map(Vec::from).into();
+        config.alpn_protocols =
+            [&client_protocol(), PEER.as_bytes(), EARLIER_CLIENT, b"h2", b"http/1.1"].map(Vec::from).into();
         // Resuming saves little, and a ticket costs every connection a packet.
         config.send_tls13_tickets = 0;
         Ok(Self(Arc::new(config).into()))
@@ -171,10 +168,12 @@ impl Acceptor {
         let stream = TlsStream::Server(shaking.await.map_err(io::Error::from)??);
         let session = stream.get_ref().1;
         Ok(match session.alpn_protocol() {
-            Some(CLIENT) => Accepted::Client(connection(stream, false)?),
             Some(EARLIER_CLIENT) => Accepted::EarlierClient(connection(stream, false)?),
-            Some(PEER) if session.peer_certificates().is_some() => Accepted::Peer(connection(stream, true)?),
-            Some(PEER) => fail!(Untrusted, "a peer connected without a certificate of this cluster"),
+            Some(name) if name.starts_with(b"ogv/") => Accepted::Client(connection(stream, false)?),
+            Some(name) if name == PEER.as_bytes() => match session.peer_certificates() {
+                Some(_) => Accepted::Peer(connection(stream, true)?),
+                None => fail!(Untrusted, "a peer connected without a certificate of this cluster"),
+            },
             _ => Accepted::Http(Box::new(stream)),
         })
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use ogv_core::{codec, error};
-use ogv_net::{Accepted, Acceptor, RELEASE};
+use ogv_net::{Accepted, Acceptor, release};
 use ogv_node::Node;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
@@ -80,7 +80,7 @@ async fn attend(accepted: Accepted, node: Arc<Node>, api: &Api, clients: &Semaph
         (Accepted::EarlierClient(connection), Ok(_room)) => {
             let refusal = error!(
                 UnsupportedVersion,
-                "this node runs ogv {RELEASE}, and the client is of an earlier release";
+                "this node runs ogv {}, and the client is of an earlier release", release();
                 "upgrade the client"
             );
             let refusal = codec::encode(&Err::<(), _>(refusal));

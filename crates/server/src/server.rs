@@ -59,7 +59,9 @@ impl Server {
         let (cores, limit) = (tokio::runtime::Handle::current().metrics().num_workers(), memory::limit());
         let limit = config.memory_mib.map_or(limit, |mib| limit.min(u64::from(mib) << 20));
         let (cache_bytes, work_bytes) = config.memory_shares(limit, &layout.layout, id);
-        let tuning = Tuning { cores, cache_bytes, work_bytes: work_bytes as usize, ..Tuning::default() };
+        let release = ogv_net::release();
+        let tuning =
+            Tuning { release, cores, cache_bytes, work_bytes: work_bytes as usize, ..Tuning::default() };
         let node = Node::start(ogv_node::Config {
             id,
             layout,

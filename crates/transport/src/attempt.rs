@@ -2,6 +2,7 @@
 
 use ogv_core::api::{Answers, Chain, Pace, Reply};
 use ogv_core::{Code, Error, Result, fail};
+use ogv_net::is_other_release;
 use tokio::time::Instant;
 
 use crate::Client;
@@ -29,7 +30,7 @@ impl Errand<'_> {
         let sent = Instant::now();
         let rpc = match rpc {
             Ok(rpc) => rpc,
-            Err(error) => return self.take_in(Err(error), to, attempt, sent),
+            Err(error) => return self.take_in(Err(absent_if_of_other_release(error)), to, attempt, sent),
         };
         attempt.is_repeat = retry.copies.begin();
         let outcome = line
@@ -100,6 +101,11 @@ impl Errand<'_> {
         }
         Ok(answers)
     }
+}
+
+/// Such a node counts as down, since another region may have the client's release.
+pub(crate) fn absent_if_of_other_release(error: Error) -> Error {
+    if is_other_release(&error) { Error { code: Code::Unavailable, ..error } } else { error }
 }
 
 /// A node that took none of a batch has failed, so that another is tried. If its store is what cannot keep up, that

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use futures::future::{Either, ready};
 use ogv_core::api::{Answers, Approach, Call, Chain, Pace, Query, Reply};
-use ogv_core::{NodeId, Placement, Result, fail};
-use ogv_net::{Link, hedged_by};
+use ogv_core::{Code, Error, NodeId, Placement, Result, fail};
+use ogv_net::{Link, hedged_by, is_other_release};
 use parking_lot::Mutex;
 use smallvec::{SmallVec, smallvec};
 use tokio::time::{Instant, sleep};
@@ -37,6 +37,7 @@ enum Trial<'a> {
     Unasked,
     Asked(&'a Link),
     Failed,
+    OfOtherRelease,
 }
 
 /// One node's part in a round.
@@ -106,7 +107,18 @@ impl<'a> Round<'a> {
             }
         };
         let transferred = || self.nodes.iter().filter_map(|&node| self.routes.peer(node).transferred()).max();
-        retry.bound(pin!(hedged_by(0..self.nodes.len(), attempt)), transferred).await
+        match retry.bound(pin!(hedged_by(0..self.nodes.len(), attempt)), transferred).await {
+            Err(error) if self.is_left_behind() => Err(Error { code: Code::UnsupportedVersion, ..error }),
+            outcome => outcome,
+        }
+    }
+
+    /// Whether no region has the client's release. A write is never refused for that, as an earlier copy may be saved.
+    fn is_left_behind(&self) -> bool {
+        let mut regions = 0..self.routes.regions.len();
+        self.errand.plan.bytes_saved.is_none()
+            && self.trials.lock().iter().all(|trial| matches!(trial, Trial::OfOtherRelease))
+            && regions.all(|region| self.nodes.iter().any(|&node| self.routes.is_in(node, region)))
     }
 
     fn is_home(&self, node: NodeId) -> bool {
@@ -168,7 +180,10 @@ impl<'a> Round<'a> {
             }
             failed => failed,
         };
-        outcome.map(|answers| (node, answers)).inspect_err(|_| self.trials.lock()[rank] = Trial::Failed)
+        outcome.map(|answers| (node, answers)).inspect_err(|error| {
+            self.trials.lock()[rank] =
+                if is_other_release(error) { Trial::OfOtherRelease } else { Trial::Failed }
+        })
     }
 
     /// Both sides of a partition would save a write, and the other would never hear what became of it.
@@ -197,7 +212,7 @@ impl<'a> Round<'a> {
             _ if !self.is_home(node) => false,
             Trial::Unasked => self.line_to(node).link.current().is_some(),
             Trial::Asked(link) => !link.is_silent(),
-            Trial::Failed => false,
+            Trial::Failed | Trial::OfOtherRelease => false,
         };
         while is_incomplete && !self.is_home(node) && self.nodes.iter().zip(&*trials.lock()).any(may_answer) {
             sleep(WATCH).await;

@@ -92,7 +92,7 @@ async fn only_a_certificate_of_the_cluster_makes_a_peer() {
 
     let outsider = Identity { authority: ours.certificate.clone(), ..theirs.issue("a:1").unwrap() };
     assert!(meet(&ours, Tls::peer(&outsider).unwrap()).await.1.is_err());
-    let without_certificate = Tls::http(ours.pin().unwrap(), &format!("ogv-peer/{}", ogv_net::RELEASE));
+    let without_certificate = Tls::http(ours.pin().unwrap(), ogv_net::PEER);
     assert_eq!(meet(&ours, without_certificate).await.1.err().unwrap().code, Code::Untrusted);
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ogv_core::{Code, Error, Hash, ReceiptKey, Result, ShardSet, Signed, codec};
+use ogv_core::{Code, Error, Hash, ReceiptKey, Release, Result, ShardSet, Signed, codec};
 use ogv_disk::{Disk, blocking};
 use ogv_view::View;
 use parking_lot::Mutex;
@@ -45,11 +45,14 @@ impl Drop for Listed<'_> {
     }
 }
 
-fn name() -> String {
-    Hash::of(&codec::encode(&ogv_view::FORMAT)).short()
-}
-
 impl ViewManager {
+    /// A release that a test plays has a format of its own, as most real ones do.
+    fn name(&self) -> String {
+        let mut format = codec::encode(&ogv_view::FORMAT);
+        format.extend((self.tuning.release != Release::BUILT).then_some(1));
+        Hash::of(&format).short()
+    }
+
     pub async fn run(self: Arc<Self>) {
         let close_links = async {
             loop {
@@ -88,7 +91,7 @@ impl ViewManager {
             if is_damaged {
                 self.vitals.rebuilds.add(1);
                 let manager = self.clone();
-                blocking(move || manager.remove_view(&name())).await.ok();
+                blocking(move || manager.remove_view(&manager.name())).await.ok();
             }
             sleep(PATIENCE).await;
         }
@@ -96,7 +99,7 @@ impl ViewManager {
 
     /// Views in other formats are removed.
     fn open_view(&self) -> Result<View> {
-        for other in self.disk.list(DIRECTORY)?.iter().filter(|other| **other != name()) {
+        for other in self.disk.list(DIRECTORY)?.iter().filter(|other| **other != self.name()) {
             self.remove_view(other)?;
         }
         let config = ogv_view::Config {
@@ -107,7 +110,7 @@ impl ViewManager {
             cache_bytes: self.tuning.cache_bytes,
             checkpoint_patches: self.tuning.checkpoint_patches,
         };
-        View::open(self.disk.clone(), &format!("{DIRECTORY}/{}", name()), config)
+        View::open(self.disk.clone(), &format!("{DIRECTORY}/{}", self.name()), config)
     }
 
     /// Returns why the view failed, once its last reader or writer has let go of it.

@@ -6,6 +6,7 @@ mod local;
 mod loss;
 mod outlive;
 mod plan;
+mod releases;
 mod rescue;
 mod status;
 mod upgrade;

@@ -13,13 +13,14 @@ use ogv_core::{Code, Error, Layout, NodeId, NodeInfo, fail};
 use ogv_server::ClusterDir;
 use serde_json::json;
 
+use super::releases::{Releases, release_of};
 use crate::context::Context;
 use crate::output::{Out, Safe, style};
 
 /// How long each node has to say why it does not serve.
 const ASKING: Duration = Duration::from_secs(2);
 
-/// Show each node's health, lag and alarms
+/// Show each node's health, lag and alarms, and how far an upgrade has come
 ///
 /// It exits with 0 if any node answers, unless you give `--check`. If none does, it tells why for each node of DIR.
 #[derive(clap::Args)]
@@ -46,7 +47,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     if args.check && !unwell.is_empty() {
         fail!(Unavailable, "these nodes are not ready, or have alarms: {}", unwell.join(", "); "leave out `--check` to see more");
     }
-    let hubs = hubs_of_leaves(layout);
+    let (hubs, releases) = (hubs_of_leaves(layout), Releases::of(layout, &statuses, ogv_net::release()));
     let described = statuses.iter().map(|status| {
         let node = layout.node(status.node);
         json!({
@@ -54,11 +55,12 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             "lag": status.lag, "alarms": status.alarms, "layout_version": status.layout_version,
             "group": layout.seat_of(status.node), "takes_writes": layout.takes_writes(status.node),
             "shards": node.shards.iter().count(), "metrics": status.metrics,
+            "release": release_of(status).map(|it| it.to_string()),
             "follows": hubs.get(&status.node).map(|&hub| &layout.node(hub).name),
         })
     });
-    let value = json!({"placement": layout.placement, "outlives": super::outlive::in_force(layout), "layout_version": layout.version, "nodes": Vec::from_iter(described)});
-    cx.print(&value, |out| table(out, layout, &statuses))
+    let value = json!({"placement": layout.placement, "outlives": super::outlive::in_force(layout), "layout_version": layout.version, "nodes": Vec::from_iter(described), "upgrade": releases});
+    cx.print(&value, |out| table(out, layout, &statuses).and_then(|()| releases.print(out)))
 }
 
 fn is_unavailable(error: &anyhow::Error) -> bool {

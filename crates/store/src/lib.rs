@@ -5,7 +5,7 @@
 mod catalog;
 mod labels;
 mod log;
-mod message;
+pub mod message;
 mod packing;
 mod recent;
 mod record;
@@ -20,6 +20,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use ogv_core::{Layout, NodeId, Result};
 use ogv_disk::Disk;
+pub use record::Record;
 pub use replica::AsOf;
 pub use restore::Restorer;
 pub use store::{Currency, Store};

@@ -1,4 +1,5 @@
-//! What stores say to each other.
+//! What stores say to each other. Stores of different releases do so during an upgrade, so none of it may change:
+//! `crates/node/pact.txt` has its bytes.
 
 use bytes::Bytes;
 use ogv_core::{Position, Result, StreamId, codec, fail};

@@ -2,7 +2,10 @@
 //!
 //! Once released, no call here changes, nor its answer, and new ones go at the end. A call belongs here only if a promise
 //! needs another region's answer to it. One whose refusal merely costs time is a plain [`PeerCall`].
-//! See `journal/upgrading-by-regions.md`.
+//! `pact.txt` has their bytes. See `journal/upgrading-by-regions.md`.
+
+#[cfg(test)]
+mod frozen;
 
 use std::time::Duration;
 

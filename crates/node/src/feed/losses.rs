@@ -27,8 +27,8 @@ const MEMORY: Duration = Duration::from_secs(6);
 /// What one store has saved.
 #[derive(Serialize, Deserialize)]
 pub struct Frontier {
-    saved: Cut,
-    health: Health,
+    pub saved: Cut,
+    pub health: Health,
 }
 
 #[derive(Default)]

@@ -30,6 +30,7 @@ FAULTS = (
     "cut",
     "long-cut",
     "overload",
+    "upgrade",
 )
 SECONDS = {
     "pause": (2, 4),
@@ -89,9 +90,9 @@ class Site:
     def urls(self, region: str) -> list[str]:
         return [node["url"] for node in self.nodes if node["region"] == region]
 
-    def cli(self, *args: object) -> Any:
+    def cli(self, *args: object, **env: str) -> Any:
         command = [self.binary, "--json", *map(str, args)]
-        done = subprocess.run(command, capture_output=True, timeout=600, check=False)
+        done = subprocess.run(command, capture_output=True, timeout=600, check=False, env=os.environ | env)
         return answer(done.returncode, done.stdout, done.stderr)
 
 
@@ -100,8 +101,8 @@ class Cluster:
         self.site, self.log, self.dir = site, site.log(), site.root / "cluster"
         self.dice = random.Random(site.seed)
 
-    def up(self, *options: object) -> None:
-        self.site.nodes = self.site.cli("cluster", "up", self.dir, *options)["nodes"]
+    def up(self, *options: object, **env: str) -> None:
+        self.site.nodes = self.site.cli("cluster", "up", self.dir, *options, **env)["nodes"]
 
     def down(self) -> None:
         with suppress(Failed):
@@ -196,6 +197,25 @@ class Cluster:
             names = [node["name"] for node in self.site.nodes]
             return self.log.note("fault", name="overload", began=began, start=start, hit=names, paused=False)
 
+    def upgrade(self, seconds: float) -> Event:
+        """Two regions go on to another release, and back. Programs that use HTTP stay there, and the others move away."""
+        began, regions = now(), self.dice.sample(REGIONS, 2)
+
+        def start(region: str, **env: str) -> None:
+            nodes = [node for node in self.site.nodes if node["region"] == region]
+            with self.announced():
+                self.signal(nodes, signal.SIGKILL)
+            self.restart([node["name"] for node in nodes], **env)
+            self.ready()
+
+        for region in regions:
+            start(region, OGV_TEST_NEXT_RELEASE="1")
+        time.sleep(seconds)
+        for region in regions:
+            start(region)
+        hit = [node["name"] for node in self.site.nodes if node["region"] in regions]
+        return self.log.note("fault", name="upgrade", began=began, start=began, hit=hit, paused=False)
+
     def harm(self, fault: str, status: list[Event]) -> Event:
         """Makes one fault and undoes it. The fault was surely in force from `start` until the event's time."""
         seconds = self.dice.uniform(*SECONDS.get(fault, (4, 6)))
@@ -203,6 +223,8 @@ class Cluster:
             return self.cut(fault, seconds)
         if fault == "overload":
             return self.overload(seconds)
+        if fault == "upgrade":
+            return self.upgrade(seconds)
         hit, began = self.victims(fault, status), now()
         if fault == "roll-back":
             self.signal(hit, signal.SIGSTOP)
@@ -227,13 +249,13 @@ class Cluster:
         self.restart([] if pausing else names)
         return event
 
-    def restart(self, killed: list[str]) -> None:
+    def restart(self, killed: list[str], **env: str) -> None:
         """Starts what is not running, and notes any node that had stopped by itself."""
         before = {node["name"]: node["pid"] for node in self.site.nodes}
         until = now() + PATIENCE
         while True:
             try:
-                self.up()
+                self.up(**env)
                 break
             except Failed as error:  # On a crowded machine, a killed process may keep its lock for a while.
                 if not error.retryable or now() > until:

@@ -25,7 +25,7 @@ from .graph import Graph
 from .record import Event, now
 
 PROCESSES = 4
-OVERTIME = 45  # Seconds that the first round of faults may take beyond --seconds.
+OVERTIME = 75  # Seconds that the first round of faults may take beyond --seconds.
 STEPS = 48  # The most cuts at which one scene is read back.
 SPAWN = multiprocessing.get_context("spawn")
 
@@ -101,6 +101,8 @@ class Run:
     def schedule(self) -> Iterator[str]:
         """Every kind of fault once, in an order that the seed picks, and then again while there is time."""
         until, kinds = now() + self.options.seconds, self.options.faults
+        if self.options.placement == "regional":  # An upgrade stops such a cluster.
+            kinds = [kind for kind in kinds if kind != "upgrade"]
         for turn in itertools.count() if kinds else []:
             for fault in self.dice.sample(kinds, len(kinds)):
                 if now() > until + (0 if turn or self.options.seconds < 100 else OVERTIME):

@@ -198,7 +198,7 @@ impl Nemesis {
         Ok(())
     }
 
-    fn any_fault(&mut self, world: &mut World) -> Result<()> {
+    pub fn any_fault(&mut self, world: &mut World) -> Result<()> {
         let node = world.any_node();
         match world.rng.gen_range(0..26) {
             0 | 1 => {

@@ -17,6 +17,7 @@ mod reviewer;
 mod scenario;
 #[cfg(test)]
 mod stories;
+mod upgrade;
 mod user;
 mod world;
 

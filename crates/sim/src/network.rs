@@ -128,7 +128,6 @@ impl Network {
     }
 
     /// Breaks the connections of one site in the same way.
-    #[cfg(test)]
     pub fn reset_at(&mut self, site: Site) {
         self.pipes.retain(|pipe| pipe.sites.0 != site && pipe.sites.1 != site);
     }
@@ -199,6 +198,11 @@ impl Network {
         };
         let (there, back) = ((caller.site, callee.site), (callee.site, caller.site));
         if callee.is_paused || self.blocked.contains(&there) || self.blocked.contains(&back) {
+            return;
+        }
+        if let Some(own) = caller.release.filter(|&own| caller.node.is_none() && Some(own) != callee.release)
+        {
+            answer.send(Err(ogv_net::other_release(own, &address))).ok();
             return;
         }
         self.connections += 1;

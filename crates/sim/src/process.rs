@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use ogv_core::Release;
 use ogv_node::Node;
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::{Instant, advance, sleep_until};
@@ -19,6 +20,8 @@ pub struct Process {
     /// `None` for a process of clients.
     pub node: Option<Arc<Node>>,
     pub is_paused: bool,
+    /// `None` while clients of both releases overlap.
+    pub release: Option<Release>,
     /// Dropping it kills the process.
     pub runtime: Runtime,
     born: (Time, Instant),
@@ -30,7 +33,15 @@ impl Process {
         let runtime = Builder::new_current_thread().enable_time().start_paused(true).build();
         let runtime = runtime.expect("a runtime without threads or sockets needs nothing of the system");
         let born = (now, runtime.block_on(async { Instant::now() }));
-        Self { site, node: None, is_paused: false, runtime, born, ran_until: now }
+        Self {
+            site,
+            node: None,
+            is_paused: false,
+            release: Some(Release::BUILT),
+            runtime,
+            born,
+            ran_until: now,
+        }
     }
 
     /// After a pause, the clock first jumps to `from`.

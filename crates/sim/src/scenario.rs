@@ -80,6 +80,7 @@ pub fn play(world: &mut World, cast: Cast) -> Result<Vec<Pack>> {
     world.run_for(calm);
     nemesis.strike(world)?;
     world.perhaps_overload(&keys);
+    nemesis.perhaps_upgrade(world)?;
     if cast != Cast::Untidy {
         world.perhaps_cut_for_long()?;
     }

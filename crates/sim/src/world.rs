@@ -1,6 +1,6 @@
 //! A cluster's machines and their clients, moved through time in step.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -54,6 +54,8 @@ pub struct World {
     pub genesis: Signed,
     pub admin: SecretKey,
     pub tuning: Tuning,
+    /// The regions whose nodes start on the next release.
+    pub upgraded: BTreeSet<usize>,
     pub sound_disk: DiskFaults,
     pub history: Arc<Mutex<History>>,
     pub story: Vec<String>,
@@ -153,6 +155,7 @@ impl World {
             genesis,
             admin,
             tuning,
+            upgraded: BTreeSet::new(),
             sound_disk: DiskFaults {
                 slowest_sync: Duration::from_millis(slowest_sync),
                 ..DiskFaults::default()
@@ -215,7 +218,7 @@ impl World {
         // Nobody marks a disk that replaces a lost one.
         let (site, disk, is_new_disk) = (*site, disk.clone(), *harm != Some(Harm::Forgot));
         disk.set_faults(self.sound_disk);
-        let pid = self.new_process(site);
+        let (pid, release) = (self.new_process(site), self.release_of(self.network.regions[site]));
         let (born, began) =
             (self.now, self.processes[&pid].runtime.block_on(async { tokio::time::Instant::now() }));
         let layouts: Vec<_> =
@@ -231,7 +234,7 @@ impl World {
             disk: Arc::new(disk),
             network: self.network.socket(pid),
             seed: self.rng.r#gen(),
-            tuning: self.tuning.clone(),
+            tuning: Tuning { release, ..self.tuning.clone() },
             gauges: Arc::new(Vec::new),
             clock: Arc::new(move || born + began.elapsed().as_millis() as u64),
         };
@@ -242,6 +245,7 @@ impl World {
             *scrubs = 1.0;
         }
         let process = self.process(id).expect("it was just made");
+        process.release = Some(release);
         process.node = Some(process.runtime.block_on(Node::start(config))?);
         Ok(())
     }

@@ -166,3 +166,18 @@ fn a_node_that_is_back_among_many_streams_holds_up_no_change_for_a_second() {
     let back = slowest_of_each(&mut world, &landings, 3000);
     assert!(away[0].max(back[0]) < 450 && away[1].max(back[1]) < 1000, "{away:?} ms, and then {back:?}");
 }
+
+/// Each step is a region, whether it goes to the next release, and the regions whose clients have that meanwhile.
+#[test]
+fn an_upgrade_and_a_step_back_hold_up_no_landing_for_long() {
+    let (mut world, landings) = sharing(6, 4);
+    let steps =
+        [(0, true, 0), (1, true, 1), (1, false, 1), (0, false, 0), (0, true, 0), (1, true, 1), (2, true, 3)];
+    for (region, is_next, new_clients) in steps {
+        (0..3).for_each(|it| world.upgrade_clients(it, it < new_clients));
+        world.upgrade_nodes(region, is_next, 0).unwrap();
+        let slowest = slowest_of_each(&mut world, &landings, 4000);
+        assert!(slowest.iter().all(|&time| time < 2500), "{slowest:?} ms in step {region}, {is_next}");
+        assert!(world.layout().ids().all(|node| world.is_ready(node)));
+    }
+}

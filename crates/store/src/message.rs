@@ -103,6 +103,8 @@ pub struct Report {
     pub heard: u64,
     /// The streams that changed since the last `clock` that the receiver is known to have heard.
     pub claims: Vec<Claim>,
+    /// In a greeting, the last packs of the receiver's earlier streams that still wait for the sender's disk.
+    pub unsynced: Vec<Position>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -55,6 +55,8 @@ pub struct Stream {
     failed_fetches: u32,
     /// Fetched records are queued.
     is_catching_up: bool,
+    /// Its writer has started again, perhaps without its disk.
+    is_orphaned: bool,
 }
 
 impl Stream {
@@ -83,6 +85,12 @@ impl Stream {
             self.end = at;
         }
         rewinds
+    }
+
+    /// From now on it grows only by what some holder has, so that the writer's successor can learn of all.
+    pub fn orphan(&mut self) {
+        self.is_orphaned = true;
+        self.trim_early(0);
     }
 
     /// Queues those of `records` that come next, and the early ones that then do.
@@ -136,6 +144,13 @@ impl Replica {
     pub fn queued_from(&self, stream: StreamId, first: u64) -> Vec<Record> {
         let queue = self.streams.get(&stream).map_or(&[][..], |stream| &stream.queue);
         queue[queue.partition_point(|record| record.number < first)..].to_vec()
+    }
+
+    /// The last of each of a node's streams that has packs which wait for the disk.
+    pub(super) fn unsynced_of(&self, writer: NodeId) -> Vec<Position> {
+        let waits = |id: &&StreamId| id.writer() == writer && !self.streams[id].queue.is_empty();
+        let last = |&stream| Position { stream, number: self.streams[&stream].accepted() };
+        self.busy.iter().filter(waits).map(last).collect()
     }
 
     /// Whether the disk refuses some packs.
@@ -194,8 +209,11 @@ impl Replica {
 
     pub(super) fn fetched(&mut self, id: StreamId, first: u64, mut records: Vec<Record>) {
         let is_seated = self.is_seated();
+        let offered = self.links.iter().map(|link| link.holds(id)).max().unwrap_or(0);
         let stream = self.streams.entry(id).or_default();
-        records.retain(|record| is_seated || record.number <= stream.saved);
+        // The answer may be that of a process which has been replaced since.
+        let is_offered = |record: &Record| !stream.is_orphaned || record.number <= offered;
+        records.retain(|record| is_seated && is_offered(record) || record.number <= stream.saved);
         if stream.fetching.take_if(|(awaited, _)| *awaited == first).is_some() {
             if records.is_empty() {
                 stream.failed_fetches += 1;

@@ -160,6 +160,8 @@ impl Replica {
                 self.incarnations[link.holder] = newer;
                 link.end_session();
                 self.standing.complete &= !link.seated;
+                let written = self.streams.iter_mut().filter(|(id, _)| id.writer() == link.node);
+                written.for_each(|(_, stream)| stream.orphan());
             }
         }
         let latest = self.standing.successor.map_or(self.incarnations[self.me], |(successor, _)| successor);
@@ -219,7 +221,8 @@ impl Replica {
         let copied = 1 + seats().filter(|link| link.is_caught_up_with()).count();
         let waiting = seats().any(|link| !link.is_caught_up_with() && link.is_reachable(self.now));
         let begins_voting = !self.standing.voting && copied >= self.majority && !waiting;
-        let complete = copied == self.seats && seats().all(|link| link.session.mutual);
+        let has_own = |link: &Link| !link.session.unsynced.iter().any(|last| self.lacks(last));
+        let complete = copied == self.seats && seats().all(|link| link.session.mutual && has_own(link));
         if begins_voting || (complete && !self.standing.complete) {
             let held = self.all_kept().map(|(stream, kept)| Position { stream, number: kept.end.packs });
             self.standing.unconfirmed = held.collect();

@@ -78,6 +78,8 @@ pub struct Session {
     saved: BTreeMap<StreamId, u64>,
     /// What their first report listed and we still lack.
     pub to_copy: Option<Vec<Position>>,
+    /// Its [`Report::unsynced`]. Those may yet be saved, and a ready seat has all that it has ever sealed which may be.
+    pub unsynced: Vec<Position>,
 }
 
 impl Session {
@@ -162,6 +164,7 @@ impl Link {
     pub fn hear(&mut self, report: &Report) -> bool {
         let session = &mut self.session;
         session.to_copy.get_or_insert_with(|| {
+            session.unsynced.clone_from(&report.unsynced);
             let held =
                 report.claims.iter().map(|claim| Position { stream: claim.stream, number: claim.held });
             self.greeted_with.insert(held.collect()).clone()

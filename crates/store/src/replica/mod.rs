@@ -405,6 +405,7 @@ impl Replica {
                 .range(session.told.saturating_add(1)..)
                 .map(|(_, stream)| claim(stream))
                 .collect(),
+            unsynced: if session.told == 0 { self.unsynced_of(self.links[link].node) } else { Vec::new() },
         }
     }
 

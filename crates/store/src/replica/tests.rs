@@ -36,11 +36,12 @@ fn report(generation: u64, held: u64) -> Report {
         clock: 1,
         heard: 0,
         claims,
+        unsynced: Vec::new(),
     }
 }
 
-/// Node 0 of three, once the others have answered its greeting.
-fn ready() -> Replica {
+/// Node 0 of three, once the others have answered its greeting so.
+fn greeted(answer: Report) -> Replica {
     let group = &Group { seats: (0..3).map(NodeId).collect(), copies: Vec::new(), retired: false };
     let (incarnations, streams, tuning) = Default::default();
     let start = Start {
@@ -56,9 +57,14 @@ fn ready() -> Replica {
     let mut replica = Replica::new(Duration::ZERO, start);
     for output in replica.step(TICK, Input::Tick) {
         if let Output::Tell { call, .. } = output {
-            replica.step(TICK, Input::Answered { call, report: Some(report(CURRENT, 0)), word: Word::Ready });
+            replica.step(TICK, Input::Answered { call, report: Some(answer.clone()), word: Word::Ready });
         }
     }
+    replica
+}
+
+fn ready() -> Replica {
+    let mut replica = greeted(report(CURRENT, 0));
     assert_eq!(replica.health(), ogv_core::api::Health::Starting);
     replica.step(TICK, Input::Catalogued);
     assert_eq!(replica.health(), ogv_core::api::Health::Ready);
@@ -152,4 +158,40 @@ fn the_pack_of_a_replaced_process_is_not_written() {
         let is_written = replica.step(TICK, told).iter().any(|output| matches!(output, Output::Write { .. }));
         assert_eq!(is_written, generation == CURRENT);
     }
+}
+
+#[test]
+fn a_seat_is_not_ready_without_its_earlier_pack_that_waits_for_a_peers_disk() {
+    let pack = Position { stream: StreamId::new(NodeId(0), 1 << 20), number: 1 };
+    let mut replica = greeted(Report { unsynced: vec![pack], ..report(CURRENT, 0) });
+    replica.step(TICK, Input::Catalogued);
+    assert_eq!(replica.health(), ogv_core::api::Health::Recovering);
+
+    let claims = vec![Claim { stream: pack.stream, held: 1, saved: 0 }];
+    let (report, records) =
+        (Report { claims, ..report(CURRENT, 0) }, vec![Record::seal(pack, true, vec![0; HEADER])]);
+    replica.step(TICK, Input::Told { from: NodeId(1), ticket: 0, report, push: None });
+    replica.step(TICK, Input::Fetched { stream: pack.stream, first: 1, records });
+    replica.step(TICK, Input::Written { stream: pack.stream, synced: true });
+    replica.step(TICK, Input::Catalogued);
+    assert_eq!(replica.health(), ogv_core::api::Health::Ready);
+}
+
+#[test]
+fn a_writers_successor_is_told_of_all_that_this_seat_may_yet_write_of_its_streams() {
+    let (mut replica, stream) = (ready(), stream_of(1));
+    let record = |number| Record::seal(Position { stream, number }, true, vec![0; HEADER]);
+    let told =
+        |generation, push| Input::Told { from: NodeId(1), ticket: 0, report: report(generation, 0), push };
+    for number in [1, 3] {
+        replica.step(TICK, told(CURRENT, Some(Push { stream, records: vec![record(number)] })));
+    }
+    let greeting = replica.step(TICK, told(CURRENT + 1, None)).into_iter().find_map(|output| match output {
+        Output::Reply { report, .. } => Some(report),
+        _ => None,
+    });
+    assert_eq!(greeting.unwrap().unsynced, [Position { stream, number: 1 }]);
+    // The replaced process had answered a fetch.
+    replica.step(TICK, Input::Fetched { stream, first: 2, records: vec![record(2)] });
+    assert_eq!(replica.queued_from(stream, 1), [record(1)]);
 }

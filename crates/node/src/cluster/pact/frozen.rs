@@ -64,9 +64,11 @@ fn report(flag: usize) -> Report {
         is_assured: flag == 7,
         has_stalled: flag == 8,
         is_publishing: flag == 9,
+        is_provisional: flag == 10,
         clock: 302,
         heard: 303,
         claims: vec![Claim { stream: pack(1).stream, held: 304, saved: 305 }],
+        unsynced: vec![pack(2)],
     }
 }
 
@@ -181,7 +183,7 @@ impl Samples {
             self.of_store("message", message);
         }
         self.of_store("records", vec![record]);
-        for (flag, word) in (0..10).zip(every([None, Recovering, Ready, Last, Closed]).into_iter().cycle()) {
+        for (flag, word) in (0..11).zip(every([None, Recovering, Ready, Last, Closed]).into_iter().cycle()) {
             self.of_store("answer", store::Answer { report: report(flag), word, layout_version: 306 });
         }
     }

@@ -8,8 +8,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::record::Record;
 
-const PROTOCOL: u8 = 1;
-
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
     /// Answered with records from `first` on. They are the same whoever sends them, so nobody is fenced.
@@ -117,18 +115,11 @@ pub struct Claim {
 }
 
 pub fn encode(value: &impl Serialize) -> Bytes {
-    codec::encode(&(PROTOCOL, value)).into()
+    codec::encode(value).into()
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    match bytes {
-        [PROTOCOL, rest @ ..] => codec::decode(rest),
-        [other, ..] => fail!(
-            UnsupportedVersion,
-            "store protocol {other} is not supported: this release has {PROTOCOL}; upgrade the older node"
-        ),
-        [] => fail!(Malformed, "a store's message is empty"),
-    }
+    codec::decode(bytes)
 }
 
 /// Refuses records that were damaged on the way, or are not in a row.

@@ -112,13 +112,10 @@ async fn random_messages_get_an_answer_and_lose_nothing() {
     for _ in 0..50_000 {
         let body = (0..rng.gen_range(0..24))
             .map(|_| if rng.gen_bool(0.8) { rng.gen_range(0..2) } else { rng.r#gen() });
-        let message: Bytes = [1].into_iter().chain(body).collect();
+        let message: Bytes = body.collect();
         refused += usize::from(group.store(0).handle(NodeId(rng.gen_range(0..4)), message).await.is_err());
     }
     assert!((1..50_000).contains(&refused));
-    assert_eq!(
-        group.store(0).handle(NodeId(1), vec![2].into()).await.unwrap_err().code,
-        Code::UnsupportedVersion
-    );
+    assert_eq!(group.store(0).handle(NodeId(1), vec![2].into()).await.unwrap_err().code, Code::Malformed);
     group.assert_holds(0, [saved]).await;
 }

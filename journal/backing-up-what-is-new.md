@@ -22,3 +22,15 @@ Bundles used to be their own proof that a replaced file was not needed. A link i
 their union is a cut that no cluster has had, in which a change can be split, and only an import sees to that.
 
 `--restore` takes the rest of a chain as plain arguments. With several values of its own, it would have swallowed the directory in `ogv serve --restore FILE DIR`.
+
+## What it gains
+
+One node held 96,523 operations of `ogv bench --shape simple`, of which 1,678 were newer than the base. These are three runs each, in a build without full optimisation, on four cores of a busy machine.
+
+| Export | Size | Seconds |
+|---|---|---|
+| Full | 207 MiB | 1.55 to 1.73 |
+| With `--base` | 1.2 MiB | 0.05 to 0.06 |
+| With `--base`, and nothing new | 258 bytes | 0.03 to 0.04 |
+
+Release 0.5 refuses a link, but calls it damaged, as it does any record that it does not know.

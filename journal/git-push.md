@@ -77,3 +77,8 @@ The mirror finds changed branches by listing all, and then rests for ten times a
 | The nodes', pushes and idling included | 3.0 s in 31 | 4.6 s in 35 |
 
 Under a load the list is made as often as its rest allows, which was not measured. A branch's lag then grows with the number that are open.
+
+## A real history as pushes
+
+A tester replayed 204 commits of this project as pushes from three clones in three regions: 155 to main and 49 through branches. For 92 of them the clone did not fetch first.
+The mirror ended with the same 4,657 files, with no conflict, and `verify` passed. A test's key file was refused, rightly, and left out.

@@ -19,6 +19,8 @@ const MOST_FILES: usize = 16;
 /// The newest is kept whatever its size.
 const MOST_BYTES: usize = 16 << 20;
 const LOCKS: usize = 64;
+/// To be sent a lighter picture again costs less than to list it for others.
+const WORTH_SHARING: usize = 6 << 10;
 
 /// The hash of a file's id or path, and of a region: its nodes number the versions of a file in their own way.
 type Key = u64;
@@ -143,7 +145,8 @@ impl Pictures {
             Target::Path(_) => Some(key(aim.region, target)),
             Target::File(_) => old.and_then(|it| it.keys[1]),
         };
-        let hung = Arc::new(Hung { picture, keys: [own, path], gallery: self.gallery(aim).cloned() });
+        let gallery = self.gallery(aim).filter(|_| picture.weight() >= WORTH_SHARING).cloned();
+        let hung = Arc::new(Hung { picture, keys: [own, path], gallery });
         if let Some(gallery) = &hung.gallery {
             for &key in hung.keys.iter().flatten() {
                 gallery.part(key).lock().insert(key, Arc::downgrade(&hung));

@@ -1,0 +1,59 @@
+# A door without excuses
+
+**Problem.** [The door](the-door.md) had three faults, seen on 24 machines and on one of 32 cores.
+
+- **Excuses were granted in true overloads,** 1 to 3 s after nearly every onset on 24 machines, and grew to 0.8 s. The door then stopped nothing.
+- **One slow node put its region 50,000 operations behind,** and its clients stayed. Pressure rose only while landings were too late. A window that works, or an excuse, ends that, however long the line is. We read this from the code and that node's log, which has no pressure in it.
+- **Decisions rested while they held places in the window,** for 18 times as long as they worked. With the window fixed at 1,000 or 2,000, such calls filled it: 3,900 and 1,300 landed a second, with 54 and 68% of the cores idle.
+
+**Method.** Each node wrote out its door's state at every tick. `benches/lab.py` in `59056025` has the scenes and the switches. All runs are of the `timing` profile on 32 cores, and each figure is one run.
+
+## What was kept
+
+| Change | Why |
+|---|---|
+| The lateness that is allowed goes by how busy the node is, from 20 ms at 85% to no bound at 45%. Excuses are gone. | If fewer calls do not mend it, the node falls idle, and so allows more. That needs no memory of what was calm. |
+| "Busy" is the geometric mean of threads and cores, not the greater | Full cores beside idle threads are another program's doing |
+| The window drops at once to what late landings say it can bear | In `fleet` it was under 500 in the burst's third second, where it had been 2,800 |
+| Pressure follows the line too | The second fault |
+| No pressure while half of the other regions' nodes have windows, and for 3 s more | See below |
+| A decision's reads do not rest | The third fault |
+| A flood is measured against the widest recent window, and 2 s | After the quick drop, 2,000 writes that had been let in stood in the line for 7 s, and grew stale |
+| A client waits in another region's line for 0.5 s at a time | A region without a line landed a third of what it offered. We infer that its clients had left on false alarms, and stood in the others' lines. |
+
+They were not measured apart. The last two, and the rule of half, came after all the runs below.
+
+## A burst on one machine
+
+`peak` on 50,000 files, three times 12,000 a second. A steady 13,000 held, with 9.1 to 9.3% held and 1,169 + 577 µs in nodes and load.
+
+| | Landed a second | Held | µs |
+|---|---|---|---|
+| The old door | 11,301 | 9.3% | 1,483 + 804 |
+| The new, allowing 50 to 100 ms, with pressure that came and went | 9,986 | 16.4% | 1,788 + 808 |
+| The new, allowing 32 to 39 ms, with no pressure | 11,952 | 9.3% | 1,371 + 772 |
+
+**Sending clients abroad in a general overload does harm.** Every run in which pressure came and went held 13 to 16%. Their edits are a round trip staler, and a node that takes their writes has a short line, so it seemed to have room.
+
+**A wrong guess.** We took the idle fifth of the cores for the loss, and allowed more lateness. That filled only 2% more of them, and landed less: 9,706 at 45 ms, against 8,741 and 8,745 at 65 and 85.
+
+**What is left is cost.** Even with a window of 500, and landings only 12 ms late, an operation took 1,444 + 871 µs. Three times the load has three times the clients, connections and checkouts, and shares fewer packets.
+
+## Nine nodes on two cores each
+
+| Offered 16,000; thousands landed a second | East | West | North | All |
+|---|---|---|---|---|
+| The old door | 2.3 | 2.6 | 1.3 | 6.3 |
+| The new | 2.7 | 2.0 | 2.9 | 7.7 |
+| The new, allowing far more lateness | 4.1 | 1.1 | 2.3 | 7.5 |
+| The new, with no pressure at all | 1.8 | 3.7 | 3.2 | 8.7 |
+
+The host took time from these runs. At 14,000, an earlier version landed 7.2 against 6.2. **All are far below the 11,000 to 13,000 of their first seconds.** A few nodes are full, with lines of 3 to 7 s, and every client soon waits there.
+A quarter of the nodes' time then went on watchers' catching up and on materialising conflicts, which pass no door.
+
+A node that shared its cores with busy loops did not set its region's rate with either door, as its clients left it at once. So the second fault was not reproduced on one machine.
+
+## The heal of a regional cluster
+
+After 30 s apart at 5,000 a second, nine nodes had 12,000 to 17,000 conflicts to decide. With the old door the rate fell to 3,600 for over 30 s, on three times the usual cores. On two cores a node, with the new, it fell to about 2,800, and the home region's to 400.
+The stores had caught up within 3 s, so the feed is not the cause. Watchers' catching up took 10 to 29% of the nodes' time, and deciding 30 to 48% of the load's. The backlog was not gone in either run.

@@ -14,6 +14,8 @@ use crate::timeline::{Snapshot, Tick};
 /// is about half of the links between two checkpoints.
 const LEAST_REWIND: usize = 32;
 const HEAD_BYTES_PER_REWOUND_LINK: usize = 96;
+/// A link costs about so many times as much to add from the log as to take back.
+const ADDING_COST: usize = 2;
 const PATCHES_PER_BATCH: usize = 4096;
 /// So many of the last links between two cuts are gone through pack by pack.
 const STEPPED_LINKS: usize = 512;
@@ -104,6 +106,34 @@ impl Chains {
             track: now.track.rewound(&recent, receipt_of, &self.archive(now))?,
             ..**now
         })))
+    }
+
+    /// The same from an `earlier` version that has no link beyond `snapshot`, if adding to that is less work.
+    pub fn wind_on(
+        &self,
+        [earlier, later]: [&Reduced; 2],
+        snapshot: &Snapshot,
+    ) -> Result<Option<Arc<Reduced>>> {
+        let (mut coming, mut going) = (Vec::new(), 0);
+        for link in self.links(later.progress.id, later.progress.through, earlier.progress.through) {
+            let link = link?;
+            let is_last_stretch = link.pack.tick <= snapshot.lower;
+            if snapshot.cut.contains(link.pack.position) {
+                coming.push(link)
+            } else {
+                going += 1
+            }
+            if is_last_stretch && coming.len() * ADDING_COST > going {
+                return Ok(None);
+            }
+        }
+        if coming.len() * ADDING_COST > going {
+            return Ok(None);
+        }
+        coming.reverse();
+        let mut reduced = earlier.clone();
+        self.add(&mut reduced, &coming, None, None, &mut None)?;
+        Ok(Some(Arc::new(reduced)))
     }
 
     /// The track with those links of `chain` that are in `snapshot`: from the newest checkpoint inside it,

@@ -338,9 +338,14 @@ impl Contents {
     }
 
     fn rewound(&self, later: &Arc<Reduced>, snapshot: &Snapshot) -> Result<Option<Arc<Reduced>>> {
-        let rewound = self.chains.rewind(later, snapshot)?;
+        let tracked = self.tracks.peek(&later.progress.id.ix);
+        let earlier = tracked.as_ref().and_then(|it| it.earlier.until(snapshot.lower));
+        let rewound = match earlier.map(|it| self.chains.wind_on([it, later], snapshot)).transpose()? {
+            Some(Some(wound)) => Some(wound),
+            _ => self.chains.rewind(later, snapshot)?,
+        };
         if let Some(rewound) = rewound.as_ref().filter(|it| it.track.weight() >= HEAVY_TRACK)
-            && let Some(tracked) = self.tracks.peek(&later.progress.id.ix)
+            && let Some(tracked) = tracked
         {
             tracked.earlier.keep_rewound(snapshot, rewound.clone(), &tracked.current);
         }

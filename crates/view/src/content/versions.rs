@@ -204,7 +204,10 @@ impl Versions {
 
     /// The newest that has no link beyond this tick.
     pub fn until(&self, tick: Tick) -> Option<&Arc<Reduced>> {
-        self.spaced.iter().map(|it| &it.reduced).rfind(|it| it.progress.tick <= tick)
+        let spaced = self.spaced.iter().map(|it| &it.reduced).rfind(|it| it.progress.tick <= tick);
+        let recent = self.recent.partition_point(|it| it.reduced.progress.tick <= tick).checked_sub(1);
+        let both = spaced.into_iter().chain(recent.map(|at| &self.recent[at].reduced));
+        both.max_by_key(|version| version.progress.through)
     }
 }
 

@@ -400,13 +400,8 @@ impl View {
     /// The notices of the files in `shards`, for keys whose [shards](Shard::of_key) are among `homes`.
     pub fn notices(&self, from: From, shards: ShardSet, homes: ShardSet) -> Heard {
         let catalog = self.catalog();
-        // A notice whose key this view cannot tell is left for the collector to sort.
-        let is_at_home =
-            |grant| !matches!(catalog.key_of(grant), Ok(Some(key)) if !homes.contains(Shard::of_key(key)));
-        self.conflicts.notices.lock().after(from, |notice| {
-            shards.contains(Shard::of_file(notice.file))
-                && (homes == ShardSet::ALL || notice.addressees().any(is_at_home))
-        })
+        let home_of = |grant| catalog.key_of(grant).ok().flatten().map(Shard::of_key);
+        self.conflicts.notices.lock().after(from, [shards, homes], home_of)
     }
 
     /// The notices of the files in `shards` that are meant for an author's key.

@@ -20,6 +20,9 @@ pub use source::{Recalled, hand_over, recall};
 use crate::cluster::Peers;
 use crate::views::{LiveView, Views};
 
+/// A node keeps mailboxes for so many nodes' keys. Each takes its own calls, so for more it keeps one of all notices.
+const SHARES: usize = 3;
+
 pub struct Mailboxes {
     views: Arc<Views>,
     peers: Arc<Peers>,
@@ -32,15 +35,24 @@ impl Mailboxes {
         Self { views, peers, open: Mutex::default() }
     }
 
-    /// One that has the notices for keys of `homes`: that of this node's own keys, or else one of all notices.
-    pub fn having(&self, live: &Arc<LiveView>, homes: ShardSet) -> Arc<Mailbox> {
-        let own = self.peers.topology().mail;
-        let homes = if own.covers(&homes) { own } else { ShardSet::ALL };
+    /// One that has the notices for keys of `wanted`: that of this node's own keys, that of a node whose watchers have
+    /// come here, or else one of all notices.
+    pub fn having(&self, live: &Arc<LiveView>, wanted: ShardSet) -> Arc<Mailbox> {
+        let topology = self.peers.topology();
+        let own = Some(topology.mail).filter(|own| own.covers(&wanted));
         let (open, count) = &mut *self.open.lock();
         open.retain(|mailbox| !mailbox.is_closed());
-        if let Some(mailbox) = open.iter().find(|mailbox| mailbox.homes == homes) {
+        let suits = |it: &&Arc<Mailbox>| own.map_or(it.homes.covers(&wanted), |own| it.homes == own);
+        if let Some(mailbox) = open.iter().find(suits) {
             return mailbox.clone();
         }
+        let keepers = || {
+            let all = topology.layout().mailboxes(&topology.layout().node(self.peers.me).region);
+            all.into_iter().map(|(_, keys)| keys).find(|keys| keys.covers(&wanted) && open.len() < SHARES)
+        };
+        let homes = own.or_else(keepers).unwrap_or(ShardSet::ALL);
+        // Authors who come from another mailbox have heard nothing for some seconds.
+        let start = open.first().filter(|_| wanted != ShardSet::ALL).and_then(|it| it.done_a_while_ago());
         *count += 1;
         let mailbox = Arc::new(Mailbox::new(
             live.listeners.id.wrapping_add(*count),
@@ -48,7 +60,7 @@ impl Mailboxes {
             live.view.room_for_notices(),
         ));
         let collector = Collector::new(mailbox.clone(), live.clone(), self.views.clone(), self.peers.clone());
-        tokio::spawn(collector.run());
+        tokio::spawn(collector.starting_at(start).run());
         open.push(mailbox.clone());
         mailbox
     }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ogv_core::api::{
-    Answer, Call, ConflictFilter, FileAnswer, NOTICE_WAIT, Notice, NoticeCursor, Notices, OpenConflict,
-    Reading, Reply, Request, Response, Subject, Subscription,
+    Answer, Call, ConflictFilter, FileAnswer, NOTICE_LINGER, NOTICE_WAIT, Notice, NoticeCursor, Notices,
+    OpenConflict, Reading, Reply, Request, Response, Subject, Subscription,
 };
 use ogv_core::{Fate, FileView, OpId, Result, Shard, ShardSet, Token, codec, fail};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -93,7 +93,7 @@ impl Query {
     async fn wait_for_mail(
         &self,
         live: &Arc<LiveView>,
-        Subscription { subject, cursor, wants_outlines, .. }: &Subscription,
+        Subscription { subject, cursor, wants_outlines, knows_own, .. }: &Subscription,
         deadline: Instant,
     ) -> Result<Option<(u64, Mail)>> {
         let heard = live.snapshot(&cursor.since, true).await?.cut;
@@ -112,10 +112,25 @@ impl Query {
         let mailbox = self.mailboxes.having(live, homes);
         let mut bell = mailbox.listen(&reader);
         let mut start = cursor.place.filter(|(id, _)| *id == mailbox.id).map_or(0, |(_, next)| next);
-        let mut has_had_turn = false;
+        let (mut has_had_turn, mut lingering) = (false, None);
         while !mailbox.is_closed() {
             let mail = mailbox.take(&reader, start, &heard);
             let has_news = !mail.notices.is_empty() || mail.missed != ShardSet::default();
+            let can_wait = |it: &Notice| match (subject, it.before, it.fate) {
+                (&Subject::Author(grant), None, Fate::Open(_)) => {
+                    it.is_stopped || it.edit.author != grant && it.holder.is_some_and(|it| it.1 == grant)
+                }
+                _ => true,
+            };
+            if *knows_own && has_news && mail.notices.iter().all(can_wait) {
+                lingering.get_or_insert_with(|| deadline.min(Instant::now() + NOTICE_LINGER));
+                if let Some(end) =
+                    lingering.filter(|end| Instant::now() < *end && mail.missed == ShardSet::default())
+                    && timeout_at(end, bell.rung()).await.is_ok()
+                {
+                    continue;
+                }
+            }
             // News sets off reads, and one wide change has news for hundreds. Most conflicts close while that waits.
             if has_news
                 && !std::mem::replace(&mut has_had_turn, true)

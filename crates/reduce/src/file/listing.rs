@@ -118,6 +118,13 @@ impl Track {
         Ok(entry.is_some_and(|entry| matches!(entry.status, Status::Open(_, true))))
     }
 
+    /// Whether an edit is on hold or barred, so that no rival has pushed it out.
+    pub fn is_stopped(&self, edit: EditId, archive: &dyn Archive) -> Result<bool> {
+        let record =
+            self.records.find(edit, archive)?.map(|it| self.records.read(it, archive)).transpose()?;
+        Ok(record.is_some_and(|record| record.is_skipped() || record.is_barred()))
+    }
+
     /// The applied edits that are in the way of one that waits.
     pub fn rivals_of(&self, edit: EditId, archive: &dyn Archive) -> Result<Vec<Source>> {
         let (mut reader, mut rivals) = (Reader::new(self, archive), Vec::new());

@@ -68,6 +68,10 @@ impl Track {
         self.ledger.conflicts.keys().copied()
     }
 
+    pub fn has_conflict(&self, id: ConflictId) -> bool {
+        self.ledger.conflicts.contains_key(&id)
+    }
+
     /// `None` unless it is open on this track.
     pub fn outline(&self, id: ConflictId, archive: &dyn Archive) -> Result<Option<ConflictOutline>> {
         let Some(open) = self.ledger.conflicts.get(&id) else { return Ok(None) };

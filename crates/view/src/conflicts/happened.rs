@@ -77,6 +77,12 @@ impl Conflicts {
                 self.sets.is_whole(edit.edit.op)?,
                 holder.map_or(Ok(false), |(it, _)| self.sets.is_whole(it.op))?,
             ];
+            let mut is_stopped = false;
+            if let (None, Fate::Open(id)) = (before, fate) {
+                for (track, archive) in TrackKind::BOTH.map(|kind| seen.track(kind)) {
+                    is_stopped |= track.has_conflict(id) && track.is_stopped(edit.edit, archive)?;
+                }
+            }
             notices.push(Notice {
                 file,
                 path: path.clone(),
@@ -86,6 +92,7 @@ impl Conflicts {
                 holder,
                 decision,
                 are_whole,
+                is_stopped,
             });
             Result::<_>::Ok(())
         };

@@ -1,11 +1,12 @@
 //! The latest notices of what has happened to edits in conflicts, numbered, for the nodes that follow them.
 
+use std::cell::OnceCell;
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use ogv_core::api::Notice;
-use ogv_core::{Fate, FileId, OpId, Source, Token};
+use ogv_core::{Fate, FileId, OpId, Shard, ShardSet, Source, Token};
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use crate::timeline::{Snapshot, Tick};
@@ -77,6 +78,8 @@ struct Kept {
     after: Tick,
     /// The number of the one before it whose edit has the same author and file.
     previous: Option<u64>,
+    /// The shards of its addressees' keys, once they are known. Each node of the region asks for those.
+    homes: OnceCell<[Option<Shard>; 2]>,
 }
 
 pub struct Notices {
@@ -120,7 +123,7 @@ impl Notices {
         let (previous, mut made) =
             (self.lasts.insert(thread(notice.edit.author, notice.file), self.next()), Moment::of(at));
         self.kept.back().inspect(|last| made.raise(&last.made));
-        self.kept.push_back(Kept { notice, made, after, previous });
+        self.kept.push_back(Kept { notice, made, after, previous, homes: OnceCell::new() });
     }
 
     /// Notes that something which has happened by `now` may have no notice.
@@ -154,7 +157,28 @@ impl Notices {
         released
     }
 
-    pub fn after(&self, from: From, is_wanted: impl Fn(&Notice) -> bool) -> Heard {
+    /// Those of the files in `shards`, for keys of `homes`. `home_of` may know the shard of a grant's key.
+    pub fn after(
+        &self,
+        from: From,
+        [shards, homes]: [ShardSet; 2],
+        home_of: impl Fn(OpId) -> Option<Shard>,
+    ) -> Heard {
+        let is_at_home = |Kept { notice, homes: known, .. }: &Kept| {
+            if known.get().is_none() {
+                let mut found = [None; 2];
+                for (found, grant) in found.iter_mut().zip(notice.addressees()) {
+                    // It is left for the collector to sort.
+                    let Some(home) = home_of(grant) else { return true };
+                    *found = Some(home);
+                }
+                known.get_or_init(|| found);
+            }
+            known.get().into_iter().flatten().flatten().any(|&home| homes.contains(home))
+        };
+        let is_wanted = |it: &&Kept| {
+            shards.contains(Shard::of_file(it.notice.file)) && (homes == ShardSet::ALL || is_at_home(it))
+        };
         let (start, is_complete) = match from {
             From::Number(number) => (number.clamp(self.first, self.next()), number >= self.first),
             From::Beyond(snapshot) => {
@@ -169,7 +193,7 @@ impl Notices {
             missed.1
         });
         let next = self.next().min(start + NOTICES_PER_ANSWER);
-        let found = (start..next).filter_map(|number| self.get(number)).filter(|it| is_wanted(&it.notice));
+        let found = (start..next).filter_map(|number| self.get(number)).filter(is_wanted);
         let making = |it: &Kept| Making { cut: it.made.1.clone(), after: it.after };
         let notices = found.map(|it| (it.notice.clone(), making(it))).collect();
         Heard { notices, next, is_all: next == self.next(), missed }

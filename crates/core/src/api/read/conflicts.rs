@@ -72,6 +72,8 @@ pub const LISTED_FILES: usize = 64;
 
 /// The longest that a node keeps a subscriber waiting.
 pub const NOTICE_WAIT: Duration = Duration::from_secs(120);
+/// Most conflicts are decided within this long, and one answer then tells of both ends.
+pub const NOTICE_LINGER: Duration = Duration::from_millis(400);
 
 /// Whose conflicts to hear of.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,7 +94,8 @@ pub struct Subscription {
     /// As an outline has all of a change's files, an author may then be told of only one of them.
     pub wants_outlines: bool,
     /// The subscriber lands the author's changes itself, and so has outlined those that were held. Their outlines then
-    /// have only the files of the notices, and a `file_count` of 0.
+    /// have only the files of the notices, and a `file_count` of 0. Any news but that an edit of the author's has been
+    /// pushed out then [waits for company](NOTICE_LINGER).
     pub knows_own: bool,
 }
 
@@ -158,6 +161,8 @@ pub struct Notice {
     pub decision: Option<Box<(Source, bool)>>,
     /// Whether the operations of `edit` and of `holder` are known to be changes, and not parts or attempts of one.
     pub are_whole: [bool; 2],
+    /// It waits because of a hold or a void, of which its landing tells, and not because another has pushed it out.
+    pub is_stopped: bool,
 }
 
 impl Notice {
@@ -173,12 +178,17 @@ impl Notice {
         author.into_iter().chain(holder)
     }
 
-    /// What to read for the conflicts that the edits of some notices wait in.
+    /// What to read for the conflicts that the edits of some notices still wait in.
     pub fn readings<'a>(notices: impl IntoIterator<Item = &'a Notice>) -> Vec<(Target, Wanted)> {
-        let mut waiting = BTreeMap::<_, BTreeSet<_>>::new();
-        for notice in notices.into_iter().filter(|it| matches!(it.fate, Fate::Open(_))) {
-            waiting.entry(notice.file).or_default().insert(notice.edit.edit.op);
+        let (mut edits, mut waiting) = (BTreeSet::new(), BTreeMap::<_, BTreeSet<_>>::new());
+        for notice in notices {
+            match (notice.before, notice.fate) {
+                (_, Fate::Open(_)) => _ = edits.insert((notice.file, notice.edit.edit)),
+                (Some(_), Fate::Settled(_)) => _ = edits.remove(&(notice.file, notice.edit.edit)),
+                _ => {}
+            }
         }
+        edits.into_iter().for_each(|(file, edit)| _ = waiting.entry(file).or_default().insert(edit.op));
         let read = |(file, ops)| {
             let conflicts = WantedConflicts::Own(Vec::from_iter(ops));
             (Target::File(file), Wanted { lines: Some(0..0), conflicts, ..Wanted::default() })

@@ -234,7 +234,7 @@ impl Reader<'_> {
 
     /// Adds the open edits that hold the lines of a settled edit again, if one of `edits` is built on that.
     fn add_copies(&mut self, edits: &mut BTreeSet<Ref>) -> Result<()> {
-        let (ledger, mut todo) = (&self.track.ledger, Vec::from_iter(edits.iter().copied()));
+        let (ledger, mut todo, mut all) = (&self.track.ledger, Vec::from_iter(edits.iter().copied()), None);
         loop {
             let mut writers = BTreeSet::new();
             for edit in core::mem::take(&mut todo) {
@@ -245,25 +245,19 @@ impl Reader<'_> {
             if writers.is_empty() {
                 return Ok(());
             }
-            for open in ledger.conflicts.values() {
-                if open.memo.copies.get().is_none() {
-                    let found = self.copies_among(open.waiting.values().copied())?;
-                    open.memo.copies.get_or_init(|| found.into());
-                }
-                let copies =
-                    open.memo.copies.get().into_iter().flatten().filter(|it| writers.contains(&it.1));
-                todo.extend(copies.map(|it| it.0).filter(|&copy| edits.insert(copy)));
+            if all.is_none() {
+                all = Some(self.borrowings()?);
             }
+            let copies = all.iter().flatten().filter(|it| writers.contains(&it.1));
+            todo.extend(copies.map(|it| it.0).filter(|&copy| edits.insert(copy)));
         }
     }
 
-    fn copies_among(&mut self, edits: impl Iterator<Item = Ref>) -> Result<Vec<(Ref, EditId)>> {
+    /// The open edits that may be an undo's copies, each with every edit whose lines it has.
+    fn borrowings(&mut self) -> Result<Vec<(Ref, EditId)>> {
         let mut found = Vec::new();
-        for edit in edits {
+        for edit in self.track.ledger.open_borrowers() {
             let record = self.record(edit)?;
-            if record.is_claimed() || !record.shape.settles.is_empty() {
-                continue;
-            }
             found.extend(record.header.credits.iter().map(|it| (edit, it.lines.edit)));
             for (_, lines) in record.shape.pieces.iter().filter(|(_, lines)| lines.edit != edit) {
                 let header = self.header(lines.edit)?;

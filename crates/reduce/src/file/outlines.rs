@@ -19,7 +19,11 @@ impl FileState<'_> {
     /// One conflict, if that is open: without sides, and with at most [`LISTED_CONTENDERS`] waiting edits. See
     /// [`Outline::encode_conflict`].
     pub fn outline(&self, id: ConflictId) -> Result<Option<Bytes>> {
-        let open = self.content.ledger.conflicts.get(&id).filter(|it| matches!(it.place, Place::Slot(..)));
+        let ledger = &self.content.ledger;
+        let open = ledger
+            .conflicts
+            .get(&id)
+            .filter(|it| matches!(it.place, Place::Slot(..)) && !ledger.has_own_receipts);
         if let Some(known) = open.and_then(|open| open.memo.outline.get()) {
             return Ok(Some(known.clone()));
         }

@@ -68,8 +68,6 @@ pub struct Open {
 pub struct Memo {
     pub outline: OnceLock<Bytes>,
     pub authors: OnceLock<Parties>,
-    /// The waiting edits that may be an undo's copies, each with an edit whose lines it has.
-    pub copies: OnceLock<Box<[(Ref, EditId)]>>,
 }
 
 /// Who has a part in a conflict.
@@ -107,7 +105,12 @@ pub struct Ledger {
     followers: SharedSet<(Ref, Ref)>,
     /// (`twin`, edit), for the quiet copies and for the open edits.
     twins: [SharedSet<(Ref, Ref)>; 2],
+    /// Those that are no decision and in no claim, and have lines which others wrote, as an undo's copies do.
+    borrowers: SharedSet<Ref>,
     pub conflicts: SharedMap<ConflictId, Arc<Open>>,
+    /// Some edits have other receipts here than in the copies with which this shares its [outlines](Memo::outline).
+    #[serde(skip)]
+    pub has_own_receipts: bool,
 }
 
 fn paired_with(pairs: &SharedSet<(Ref, Ref)>, first: Ref) -> impl Iterator<Item = Ref> {
@@ -134,8 +137,12 @@ impl Ledger {
         self.entries.get(&edit)
     }
 
-    pub fn edits(&self) -> impl Iterator<Item = Ref> {
+    pub fn edits(&self) -> impl DoubleEndedIterator<Item = Ref> {
         self.entries.keys().copied()
+    }
+
+    pub fn open_borrowers(&self) -> impl Iterator<Item = Ref> {
+        self.borrowers.keys().copied().filter(|&edit| self.conflict_of(edit).is_some())
     }
 
     /// The conflict in which this edit is open.
@@ -191,11 +198,6 @@ impl Ledger {
         Vec::from_iter(self.referring_to(edit)).into_iter().for_each(|dependent| self.disturb(dependent));
     }
 
-    pub fn disturb_all(&mut self) {
-        let ids = Vec::from_iter(self.conflicts.keys().copied());
-        ids.into_iter().for_each(|id| _ = self.change(id));
-    }
-
     fn change(&mut self, id: ConflictId) -> &mut Open {
         let open = Arc::make_mut(self.conflicts.get_mut(&id).expect("it is open"));
         open.memo = Memo::default();
@@ -213,6 +215,11 @@ impl Ledger {
             for span in record.shape.others_slots().chain(kept) {
                 let key = (span.edit, span.count.ilog2(), span.start, span.start + span.count, edit);
                 toggle(&mut self.slots, key, new.is_some());
+            }
+            let borrows =
+                !record.header.credits.is_empty() || record.shape.pieces.iter().any(|it| it.1.edit != edit);
+            if borrows && !record.is_claimed() && record.shape.settles.is_empty() {
+                toggle(&mut self.borrowers, edit, new.is_some());
             }
         }
         if old != new {
@@ -254,6 +261,13 @@ impl Ledger {
         } else if open.waiting.remove(&id).is_some() && open.waiting.is_empty() {
             self.conflicts.remove(&conflict);
         }
+    }
+
+    pub fn copy_weight(&self) -> usize {
+        self.entries.copy_weight()
+            + self.slots.copy_weight()
+            + self.followers.copy_weight()
+            + self.conflicts.copy_weight()
     }
 
     pub fn weight(&self) -> usize {

@@ -179,6 +179,10 @@ impl Pool {
         warm_end(&self.text, 1, |&byte| byte);
     }
 
+    pub fn copy_weight(&self) -> usize {
+        self.text.len() + size_of_val(&self.ends[..]) + size_of_val(&self.segments[..])
+    }
+
     pub fn weight(&self) -> usize {
         self.text.capacity()
             + size_of::<usize>() * self.ends.capacity()

@@ -278,24 +278,24 @@ impl Records {
             let start = packed.len();
             let archived = match self.decoded.get_in_row(edit) {
                 Some(Decoded { archived: true, .. }) if !keep(edit) => continue,
-                Some(decoded) => {
+                Some(decoded) if !decoded.is_packed => {
                     packed = codec::append(&decoded.record, packed);
                     decoded.archived
                 }
-                None => {
+                _ => {
                     let (bytes, archived) = self.packed(edit).expect("it is in the directory");
                     packed.extend_from_slice(bytes);
                     archived
                 }
             };
-            let header: Header = take(&packed[start..]).expect("a record starts with its header");
-            let op = header.source.edit.op;
+            let op: OpId = take(&packed[start..]).expect("a record starts with its operation");
             if keep(edit) {
                 directory.push(Packed { edit, start, length: (packed.len() - start) as u32, archived });
                 by_op.push((prefix(op), edit));
                 continue;
             }
             let bytes = packed.split_off(start);
+            let header: Header = take(&bytes).expect("a record starts with its header");
             self.floor = self.floor.max(Some(header.depth));
             if !archived {
                 spilled.push((self.key(edit), bytes));
@@ -309,7 +309,8 @@ impl Records {
             (packed.into_boxed_slice().into(), directory.into(), by_op.into());
         (self.fresh, self.stale) = (Vec::new(), 0);
         self.added = SharedSet::default();
-        self.decoded = self.decoded.drain().filter(|&(edit, _)| stay_decoded && keep(edit)).collect();
+        let staying = self.decoded.iter().filter(|&(&edit, _)| stay_decoded && keep(edit));
+        self.decoded = staying.map(|(&edit, it)| (edit, Decoded { is_packed: true, ..it.clone() })).collect();
         spilled
     }
 
@@ -317,6 +318,10 @@ impl Records {
         warm_end(&self.by_op, 512, |entry| entry.0);
         warm_end(&self.directory, 1024, |packed| packed.edit);
         warm_end(&self.fresh, 512, |&byte| byte);
+    }
+
+    pub fn copy_weight(&self) -> usize {
+        self.fresh.len() + self.decoded.copy_weight() + self.added.copy_weight()
     }
 
     pub fn weight(&self) -> usize {

@@ -57,9 +57,7 @@ impl Track {
             Some(&CREATE) => return Ok(Track::new(self.records.file, self.records.kind)),
             _ => self.clone(),
         };
-        if !repeated.is_empty() {
-            track.ledger.disturb_all();
-        }
+        track.ledger.has_own_receipts |= !repeated.is_empty();
         let mut work = Work::begin(&mut track, archive)?;
         for (edits, receipt) in repeated {
             edits

@@ -127,6 +127,10 @@ impl Runs {
         self.blocks.iter().take(1).for_each(|block| warm_end(&block.runs, 1024, |run| run.gap));
     }
 
+    pub fn copy_weight(&self) -> usize {
+        size_of_val(&self.blocks[..]) + size_of_val(&self.places[..]) + self.index.copy_weight()
+    }
+
     pub fn weight(&self) -> usize {
         self.blocks.iter().map(|block| block.runs.capacity() * size_of::<Run>()).sum::<usize>()
             + self.index.len() * 20

@@ -35,6 +35,11 @@ impl<K: Ord + Copy, V: Clone> SharedMap<K, V> {
         self.len == 0
     }
 
+    /// The bytes that a copy takes before it is changed.
+    pub fn copy_weight(&self) -> usize {
+        size_of_val(&self.chunks[..])
+    }
+
     /// The chunk that would have this key, and its place there or where it would go.
     fn find(&self, key: &K) -> (usize, Result<usize, usize>) {
         let chunk = self.chunks.partition_point(|(least, _)| least <= key).saturating_sub(1);

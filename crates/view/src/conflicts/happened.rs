@@ -37,8 +37,13 @@ fn untold(
     Ok(left)
 }
 
-fn parties(seen: &Seen) -> Result<BTreeMap<Seat, Party>> {
-    Ok(update_for(seen, None)?.parties.into_iter().filter_map(|(seat, party)| Some((seat, party?))).collect())
+/// At least the edits that wait in one version of a file, and not in the same conflict in the `other`.
+fn parties(seen: &Seen, other: Option<&Seen>) -> Result<BTreeMap<Seat, Party>> {
+    Ok(update_for(seen, None, other)?
+        .parties
+        .into_iter()
+        .filter_map(|(seat, party)| Some((seat, party?)))
+        .collect())
 }
 
 impl Conflicts {
@@ -195,8 +200,8 @@ impl Conflicts {
         }
         let is_meant = |author| matches!(subject, Subject::Scope(_)) || grants.contains(&author);
         let (seen, then) = (self.contents.visit(ix, now)?, self.contents.visit_conflicted(ix, since, false)?);
-        let (mut before, after) =
-            (then.as_ref().map(parties).transpose()?.unwrap_or_default(), parties(&seen)?);
+        let mut before = then.as_ref().map(|it| parties(it, Some(&seen))).transpose()?.unwrap_or_default();
+        let after = parties(&seen, then.as_ref())?;
         let is_between =
             |link: &Link| now.cut.contains(link.pack.position) && !since.cut.contains(link.pack.position);
         let mut operations = self.operations_after(ix, since.lower, is_between)?;

@@ -48,8 +48,9 @@ pub struct Conflicts {
     pub looking: RwLock<()>,
 }
 
-/// What the index must be told of a file, given what has changed in it, if that is known.
-fn update_for(seen: &Seen, changes: Changes) -> Result<Update> {
+/// What the index must be told of a file, given what has changed in it, if that is known. If not, it may leave out
+/// the conflicts that are alike in an `other` version.
+fn update_for(seen: &Seen, changes: Changes, other: Option<&Seen>) -> Result<Update> {
     let party = |kind, edit: Source, id: Option<ConflictId>| {
         let (track, archive) = seen.track(kind);
         let outline = id.map(|id| track.outline(id, archive)).transpose()?.flatten();
@@ -72,7 +73,8 @@ fn update_for(seen: &Seen, changes: Changes) -> Result<Update> {
     }
     for kind in TrackKind::BOTH.into_iter().filter(|_| is_whole) {
         let (track, archive) = seen.track(kind);
-        for id in track.conflict_ids() {
+        let unlike = other.map(|it| Vec::from_iter(track.conflicts_unlike(it.track(kind).0)));
+        for id in unlike.unwrap_or_else(|| track.conflict_ids().collect()) {
             parties.extend(
                 track
                     .waiting_in(id, archive)
@@ -210,7 +212,7 @@ impl Conflicts {
         let (waited, tick, state) = (BTreeMap::from_iter(waited), seen.snapshot.lower, seen.state());
         let released = noted().filter(|(_, it)| it.after.is_none());
         let released = Vec::from_iter(released.map(|(_, it)| it.edit.clone()));
-        let update = update_for(seen, changes)?;
+        let update = update_for(seen, changes, None)?;
         let moves = self.index.lock().update(ix, tick, update);
         waited.values().for_each(|&id| self.index.lock().note_passed(id, ix));
         let settlements = state.settlements(decisions, |op| self.purposes.ousts(ix, op))?;

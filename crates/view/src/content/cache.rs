@@ -120,22 +120,51 @@ impl Tracked {
 #[derive(Clone)]
 pub struct ByWeight;
 
-impl Weighter<FileIx, Tracked> for ByWeight {
-    fn weight(&self, _: &FileIx, tracked: &Tracked) -> u64 {
-        tracked.weight
+/// A track with its weight. It is `None` while it takes patches.
+type Entry = (Option<Tracked>, u64);
+
+impl Weighter<FileIx, Entry> for ByWeight {
+    fn weight(&self, _: &FileIx, entry: &Entry) -> u64 {
+        entry.1
     }
 }
 
-pub type Tracks = Cache<FileIx, Tracked, ByWeight, FxBuildHasher>;
+pub struct Tracks(pub Cache<FileIx, Entry, ByWeight, FxBuildHasher>);
 
-/// No value that weighs more than `bytes` divided by `shards` is kept.
-pub fn new_tracks(bytes: u64, shards: usize) -> Tracks {
-    let mut options = OptionsBuilder::new();
-    options.shards(shards).weight_capacity(bytes).estimated_items_capacity((bytes / 16_384).max(64) as usize);
-    Cache::with_options(
-        options.build().expect("both capacities are set"),
-        ByWeight,
-        FxBuildHasher,
-        DefaultLifecycle::default(),
-    )
+impl Tracks {
+    /// No value that weighs more than `bytes` divided by `shards` is kept.
+    pub fn new(bytes: u64, shards: usize) -> Self {
+        let mut options = OptionsBuilder::new();
+        options
+            .shards(shards)
+            .weight_capacity(bytes)
+            .estimated_items_capacity((bytes / 16_384).max(64) as usize);
+        let options = options.build().expect("both capacities are set");
+        Self(Cache::with_options(options, ByWeight, FxBuildHasher, DefaultLifecycle::default()))
+    }
+
+    pub fn get(&self, ix: &FileIx) -> Option<Tracked> {
+        self.0.get(ix)?.0
+    }
+
+    /// This does not count as a use.
+    pub fn peek(&self, ix: &FileIx) -> Option<Tracked> {
+        self.0.peek(ix)?.0
+    }
+
+    /// It keeps its place, to be put back. As a newcomer the busiest track would be the first to leave.
+    pub fn take(&self, ix: FileIx) -> Option<Tracked> {
+        let (tracked, weight) = self.0.peek(&ix)?;
+        _ = self.0.replace(ix, (None, weight), true);
+        tracked
+    }
+
+    pub fn insert(&self, ix: FileIx, tracked: Tracked) {
+        let weight = tracked.weight;
+        self.0.insert(ix, (Some(tracked), weight));
+    }
+
+    pub fn remove(&self, ix: &FileIx) {
+        self.0.remove(ix);
+    }
 }

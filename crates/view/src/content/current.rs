@@ -208,12 +208,7 @@ impl Contents {
         {
             return Ok(None);
         }
-        match self
-            .tracks
-            .remove(&id.ix)
-            .map(|(_, tracked)| tracked)
-            .filter(|it| it.current.progress.through <= through)
-        {
+        match self.tracks.take(id.ix).filter(|it| it.current.progress.through <= through) {
             Some(mut tracked) => {
                 if will_change || tracked.current.progress.through < through {
                     let room = self.room_for_versions(&tracked);
@@ -287,9 +282,13 @@ impl Contents {
         }
         let track = self.tracks.peek(&ix).map(|tracked| tracked.current);
         match track.filter(|track| track.progress.through == loaded.content.progress.through) {
+            _ if self.saving.lock().contains(&ix) => Ok(()),
             Some(track) if chains.checkpoint_is_due(&track.progress) => {
+                self.saving.lock().insert(ix);
                 drop(guard);
-                self.checkpoint_track(&cached, Arc::unwrap_or_clone(track), &file.content)
+                let saved = self.checkpoint_track(&cached, Arc::unwrap_or_clone(track), &file.content);
+                self.saving.lock().remove(&ix);
+                saved
             }
             None if chains.image_is_due(&loaded.content.progress) => {
                 self.save_image(&mut loaded.content, &file.content)
@@ -310,7 +309,7 @@ impl Contents {
                     Tracked::new(Reduced { progress, ..reduced }).succeeding(self.tracks.peek(&ix)),
                 );
             }
-            None => _ = self.tracks.remove(&ix),
+            None => self.tracks.remove(&ix),
         }
         Ok(())
     }

@@ -109,6 +109,8 @@ pub struct Contents {
     /// The files whose content has needed its track since the index of conflicts last asked. A file may leave the
     /// cache before then, and come back from a checkpoint that does not show it.
     contested: Mutex<FxHashSet<FileIx>>,
+    /// The files of whose tracks a checkpoint is being made. Of two at once, one would be lost.
+    saving: Mutex<FxHashSet<FileIx>>,
     cache_bytes: u64,
     loads: Loads,
 }
@@ -123,7 +125,7 @@ impl Contents {
     ) -> Self {
         let (for_images, for_tracks) = (bytes - bytes / TRACKS_SHARE, bytes / TRACKS_SHARE);
         let images = Images::new(for_images, shards(for_images, IMAGE_BYTES).max(IMAGE_SHARE) as u64);
-        let tracks = cache::new_tracks(for_tracks, shards(for_tracks, TRACK_SHARD_BYTES));
+        let tracks = Tracks::new(for_tracks, shards(for_tracks, TRACK_SHARD_BYTES));
         Self {
             files,
             timeline,
@@ -132,6 +134,7 @@ impl Contents {
             images,
             tracks,
             contested: Mutex::default(),
+            saving: Mutex::default(),
             cache_bytes: bytes,
             loads: Loads::new(bytes),
         }
@@ -141,17 +144,17 @@ impl Contents {
     pub fn limit_caches(&self, eighths: u64, lent: u64) {
         let bytes = (self.cache_bytes / 8 * eighths).saturating_sub(lent);
         self.images.set_capacity(bytes - bytes / TRACKS_SHARE);
-        self.tracks.set_capacity(bytes / TRACKS_SHARE);
+        self.tracks.0.set_capacity(bytes / TRACKS_SHARE);
     }
 
     /// How many images and how many tracks are in memory, each with their weight.
     pub fn load(&self) -> [(usize, u64); 2] {
-        [(self.images.len(), self.images.weight()), (self.tracks.len(), self.tracks.weight())]
+        [(self.images.len(), self.images.weight()), (self.tracks.0.len(), self.tracks.0.weight())]
     }
 
     /// The cache drops a value that all but fills its shard.
     fn most_track_bytes(&self) -> u64 {
-        self.tracks.shard_capacity() / 8 * 7
+        self.tracks.0.shard_capacity() / 8 * 7
     }
 
     fn room_for_versions(&self, tracked: &Tracked) -> usize {
@@ -164,7 +167,7 @@ impl Contents {
     }
 
     pub fn has_track(&self, ix: FileIx) -> bool {
-        self.tracks.contains_key(&ix)
+        self.tracks.0.contains_key(&ix)
     }
 
     pub fn forget(&self, ix: FileIx) {

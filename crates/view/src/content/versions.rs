@@ -10,29 +10,30 @@ use parking_lot::Mutex;
 use crate::chain::{Progress, Reduced};
 use crate::timeline::{Snapshot, Tick};
 
-/// One is kept after each so many patches, for so many milliseconds by their stamps.
+/// One is kept after each so many patches, if those take less than so many milliseconds by their stamps.
 pub const PATCHES_PER_VERSION: u32 = 32;
 const SPACED_MS: u64 = 30_000;
+/// They stay for that long too. Those of a crowded file stay longer, as its conflicts wait longer for their decisions.
+const CROWDED_MS: u64 = 120_000;
 /// Past so many, they are thinned out.
-const MOST_SPACED: usize = 96;
+const MOST_SPACED: usize = 128;
 /// A crowded file also has every version of the last moments, as its conflicts are decided at the cuts of their reads.
 const RECENT_MS: u64 = 4000;
 const MOST_RECENT: usize = 1024;
 /// Whoever has listed a file's conflicts goes on to read them at that cut, so some rewound tracks are kept until they
 /// have gone unread for as long.
 const MOST_REWOUND: usize = 48;
-/// What a version does not share with the next is about this part of its weight, and so many bytes.
-const UNSHARED: usize = 32;
+/// The first patches after a version copy so many bytes of it, which the next does not share.
 const UNSHARED_BYTES: usize = 32 << 10;
-/// And so many for each patch between the two, up to all of its weight.
+/// Those up to the next that is spaced out copy this part of it too, but no more than so many bytes.
+const UNSHARED: usize = 32;
+const MOST_UNSHARED: usize = 256 << 10;
+/// More take so many each, up to all of its weight.
 const UNSHARED_PER_PATCH: usize = 1 << 10;
-/// Only a few patches come between two recent ones.
-const RECENT_UNSHARED: usize = 96;
 
-/// What a track takes beside another that it was copied from.
-fn unshared_weight(reduced: &Reduced, part: usize) -> usize {
-    let whole = size_of::<Reduced>() + reduced.track.weight();
-    whole / part + whole.min(UNSHARED_BYTES)
+/// What a track takes beside a copy that has gained a few patches.
+fn unshared_weight(Reduced { track, .. }: &Reduced) -> usize {
+    size_of::<Reduced>() + track.copy_weight() + track.weight().min(UNSHARED_BYTES)
 }
 
 pub struct Recent {
@@ -113,8 +114,9 @@ impl Versions {
 
     /// Those that are spaced out take about `room` bytes at most, and what is outdated in them as many.
     pub fn keep(&mut self, now: Arc<Reduced>, room: usize) {
-        self.each_weight = unshared_weight(&now, UNSHARED);
-        self.spaced.retain(|version| is_within(&version.reduced, &now, SPACED_MS));
+        self.each_weight = unshared_weight(&now) + MOST_UNSHARED.min(now.track.weight() / UNSHARED);
+        let ms = if self.recent.is_empty() { SPACED_MS } else { CROWDED_MS };
+        self.spaced.retain(|version| is_within(&version.reduced, &now, ms));
         self.trim_recent(&now, room);
         self.rewound.lock().retain(|it| now.track.latest().saturating_sub(it.read) < RECENT_MS);
         while self.spaced.len() >= (room / self.each_weight).clamp(1, MOST_SPACED) {
@@ -126,9 +128,12 @@ impl Versions {
         let is_busy = last.is_some_and(|(_, then)| latest.saturating_sub(then) < SPACED_MS);
         self.spaced.extend(is_busy.then_some(Spaced { reduced: now, patches }));
         let by_head = self.spaced.chunk_by(|a, b| a.reduced.progress.head == b.reduced.progress.head).rev();
-        let (mut kept, mut outdated) = (0, 0);
+        let (mut kept, mut outdated, mut room) = (0, 0, room);
         'heads: for versions in by_head {
-            let whole = versions[0].reduced.track.weight();
+            let oldest = &versions[0].reduced.track;
+            let whole = oldest.weight() - oldest.conflicts_weight();
+            // The newest are outdated as a whole only from the next checkpoint until this is next called.
+            room += if kept == 0 { whole } else { 0 };
             let replaced = versions
                 .windows(2)
                 .map(|two| whole.min((two[1].patches - two[0].patches) * UNSHARED_PER_PATCH));
@@ -148,8 +153,7 @@ impl Versions {
     pub fn keep_recent(&mut self, now: Arc<Reduced>, image: &Image, next: Tick, room: usize) {
         let earlier = self.recent.back().and_then(|it| it.still.as_ref());
         let still = image.still(earlier);
-        let weight =
-            unshared_weight(&now, RECENT_UNSHARED) + still.as_ref().map_or(0, |it| it.weight_beside(earlier));
+        let weight = unshared_weight(&now) + still.as_ref().map_or(0, |it| it.weight_beside(earlier));
         self.recent_weight += weight;
         self.recent.push_back(Arc::new(Recent { reduced: now.clone(), still, weight, next }));
         self.trim_recent(&now, room);

@@ -97,6 +97,11 @@ impl<'a> Reading<'a> {
         Ok(())
     }
 
+    pub fn all_ids(&self) -> BTreeSet<ConflictId> {
+        let ids = [&self.content, &self.names].map(|reader| reader.track.ledger.conflicts.keys());
+        ids.into_iter().flatten().chain(self.clash.iter().map(|clash| &clash.id)).copied().collect()
+    }
+
     /// May also give ids of conflicts that are not open.
     fn select(&mut self, wanted: &WantedConflicts) -> Result<BTreeMap<ConflictId, Part>> {
         use WantedConflicts::*;
@@ -106,11 +111,7 @@ impl<'a> Reading<'a> {
             Only(id) | Deciding { id, .. } | Spans { id, .. } => return Ok([whole(id)].into()),
             Page { id, after, limit } => return Ok([(id, Part::Page(after, limit as usize))].into()),
             Borrowing => return self.borrowers(),
-            Outline | All => {
-                let ids = [&self.content, &self.names].map(|reader| reader.track.ledger.conflicts.keys());
-                let ids = ids.into_iter().flatten().chain(self.clash.iter().map(|clash| &clash.id));
-                return Ok(ids.copied().map(whole).collect());
-            }
+            Outline | All => return Ok(self.all_ids().into_iter().map(whole).collect()),
             Naming(ref ops)
             | Holding(ref ops)
             | HoldingOutline(ref ops)

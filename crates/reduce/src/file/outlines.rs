@@ -6,12 +6,12 @@ use core::ops::ControlFlow;
 
 use bytes::Bytes;
 use ogv_core::api::{LISTED_CONTENDERS, Outline};
-use ogv_core::{ConflictId, ConflictKind, OpId, Result, WantedConflicts};
+use ogv_core::{Conflict, ConflictId, ConflictKind, OpId, Result, Source, WantedConflicts, codec};
 
-use super::FileState;
 use super::reader::{Reader, Sources};
+use super::{FileState, Reading};
 use crate::track::Lookup;
-use crate::track::ledger::{Open, Parties, Place};
+use crate::track::ledger::{Open, Outlined, Parties, Place};
 use crate::track::record::Ref;
 use crate::{Archive, Track};
 
@@ -19,44 +19,96 @@ impl FileState<'_> {
     /// One conflict, if that is open: without sides, and with at most [`LISTED_CONTENDERS`] waiting edits. See
     /// [`Outline::encode_conflict`].
     pub fn outline(&self, id: ConflictId) -> Result<Option<Bytes>> {
-        let ledger = &self.content.ledger;
-        let open = ledger
-            .conflicts
-            .get(&id)
-            .filter(|it| matches!(it.place, Place::Slot(..)) && !ledger.has_own_receipts);
-        if let Some(known) = open.and_then(|open| open.memo.outline.get()) {
-            return Ok(Some(known.clone()));
+        if let Some(known) = Reader::new(self.content, self.content_archive).outlined(id)? {
+            return Ok(Some(known.bytes.clone()));
         }
         let Some(mut reading) = self.reading()? else { return Ok(None) };
-        let (mut sources, mut outline, mut lasts) = (Sources::default(), None, open.is_some());
+        let made = reading.outline_alone(id)?;
+        Ok(made.map(|(outline, sources)| Outline::encode_conflict(&outline, &sources.list)))
+    }
+}
+
+impl Reading<'_> {
+    /// Makes that outline, and keeps it with the conflict if it can.
+    fn outline_alone(&mut self, id: ConflictId) -> Result<Option<(Conflict, Sources)>> {
+        let open = self.content.at_a_slot(id).filter(|it| it.memo.outline.get().is_none());
+        let (mut sources, mut outline, mut footings) = (Sources::default(), None, open.map(|_| Vec::new()));
         let wanted = WantedConflicts::Page { id, after: None, limit: LISTED_CONTENDERS };
-        reading.each_conflict(&wanted, |reading, mut found| {
+        self.each_conflict(&wanted, |reading, mut found| {
             found.waiting.truncate(LISTED_CONTENDERS as usize);
             for &(_, edit) in &found.waiting {
-                lasts = lasts && !reading.content.rests_on_a_settled_edit(edit)?;
+                footings =
+                    footings.take().map(|it| reading.content.add_footings(edit, it)).transpose()?.flatten();
             }
             outline = Some(reading.outline(&found, &[], &mut sources)?);
             Ok(ControlFlow::Break(()))
         })?;
         let Some(outline) = outline else { return Ok(None) };
-        let encoded = Outline::encode_conflict(&outline, &sources.list);
-        if let Some(open) = open.filter(|_| lasts) {
-            open.memo.outline.get_or_init(|| encoded.clone());
+        if let Some((open, footings)) = open.zip(footings)
+            && let edits = sources.content_edits()
+            && self.content.track.ledger.shares_receipts(&edits)
+        {
+            let bytes = Outline::encode_conflict(&outline, &sources.list);
+            open.memo.outline.get_or_init(|| Outlined { bytes, edits, footings: footings.into() });
         }
-        Ok(Some(encoded))
+        Ok(Some((outline, sources)))
+    }
+
+    /// The whole outline of a conflict, if that is small enough to be kept with it.
+    pub(super) fn kept_outline(&mut self, id: ConflictId, sources: &mut Sources) -> Result<Option<Conflict>> {
+        if self.content.at_a_slot(id).is_none_or(|it| it.waiting.len() > LISTED_CONTENDERS as usize) {
+            return Ok(None);
+        }
+        let (mut outline, numbers) = match self.content.outlined(id)? {
+            Some(Outlined { bytes, edits, .. }) => {
+                let (outline, own): (Conflict, Vec<Source>) = codec::decode(bytes)?;
+                (outline, sources.take_in(edits, own))
+            }
+            None => {
+                let Some((outline, own)) = self.outline_alone(id)? else { return Ok(None) };
+                (outline, sources.take_in(&own.content_edits(), own.list))
+            }
+        };
+        for each in &mut outline.contenders {
+            let settled = each.settles.iter_mut().map(|(source, _)| source);
+            let all = settled.chain(&mut each.keeps).chain(&mut each.builds_on).chain([&mut each.source]);
+            all.for_each(|source| *source = numbers[*source as usize]);
+        }
+        Ok(Some(outline))
     }
 }
 
-impl Reader<'_> {
-    /// What it is built on is then sought beneath that edit, where a change would not disturb it.
-    fn rests_on_a_settled_edit(&mut self, edit: Ref) -> Result<bool> {
-        for span in &self.record(edit)?.shape.spends {
-            let maker = self.record(span.edit)?;
-            if !maker.applied() && maker.settled_by.is_some() {
-                return Ok(true);
+impl<'a> Reader<'a> {
+    fn at_a_slot(&self, id: ConflictId) -> Option<&'a Open> {
+        self.track.ledger.conflicts.get(&id).map(|it| &**it).filter(|it| matches!(it.place, Place::Slot(..)))
+    }
+
+    /// The outline that is kept with a conflict, if it is still true.
+    fn outlined(&mut self, id: ConflictId) -> Result<Option<&'a Outlined>> {
+        let Some(known) = self.at_a_slot(id).and_then(|it| it.memo.outline.get()) else { return Ok(None) };
+        for &edit in &known.footings {
+            if !self.record(edit)?.applied() {
+                return Ok(None);
             }
         }
-        Ok(false)
+        Ok(Some(known).filter(|it| self.track.ledger.shares_receipts(&it.edits)))
+    }
+
+    /// Adds the [footings](Outlined::footings) of a waiting edit. `None` if some of those are not applied.
+    fn add_footings(&mut self, edit: Ref, mut footings: Vec<Ref>) -> Result<Option<Vec<Ref>>> {
+        for span in &self.record(edit)?.shape.spends {
+            let maker = self.record(span.edit)?;
+            if maker.applied() || maker.settled_by.is_none() {
+                continue;
+            }
+            for under in maker.shape.spends_of(&maker.shape.hunks[maker.shape.hunk_of(span.start)]) {
+                if !self.record(under.edit)?.applied() {
+                    return Ok(None);
+                }
+                footings.push(under.edit);
+            }
+        }
+        Ok(Some(footings))
     }
 }
 

@@ -66,8 +66,19 @@ pub struct Open {
 /// share it for as long as they share the conflict.
 #[derive(Clone, Debug, Default)]
 pub struct Memo {
-    pub outline: OnceLock<Bytes>,
+    pub outline: OnceLock<Outlined>,
     pub authors: OnceLock<Parties>,
+}
+
+/// A conflict as a list has it.
+#[derive(Clone, Debug)]
+pub struct Outlined {
+    pub bytes: Bytes,
+    /// Which edit each of its sources is, and whether that may credit others.
+    pub edits: Box<[(Ref, bool)]>,
+    /// The applied edits under the settled ones on which its waiting edits rest. Their going disturbs nothing, and it is
+    /// true only while they stay.
+    pub footings: Box<[Ref]>,
 }
 
 /// Who has a part in a conflict.
@@ -108,9 +119,9 @@ pub struct Ledger {
     /// Those that are no decision and in no claim, and have lines which others wrote, as an undo's copies do.
     borrowers: SharedSet<Ref>,
     pub conflicts: SharedMap<ConflictId, Arc<Open>>,
-    /// Some edits have other receipts here than in the copies with which this shares its [outlines](Memo::outline).
+    /// The edits that have other receipts here than in the copies with which this shares its [outlines](Outlined).
     #[serde(skip)]
-    pub has_own_receipts: bool,
+    pub own_receipts: Vec<Ref>,
 }
 
 fn paired_with(pairs: &SharedSet<(Ref, Ref)>, first: Ref) -> impl Iterator<Item = Ref> {
@@ -137,8 +148,12 @@ impl Ledger {
         self.entries.get(&edit)
     }
 
-    pub fn edits(&self) -> impl DoubleEndedIterator<Item = Ref> {
+    pub fn edits(&self) -> impl Iterator<Item = Ref> {
         self.entries.keys().copied()
+    }
+
+    pub fn shares_receipts(&self, edits: &[(Ref, bool)]) -> bool {
+        self.own_receipts.iter().all(|own| edits.iter().all(|it| it.0 != *own))
     }
 
     pub fn open_borrowers(&self) -> impl Iterator<Item = Ref> {

@@ -43,8 +43,6 @@ use crate::{Archive, PathClaim, Set};
 
 /// The version of heads and spilled records. They are caches: discard those of any other version.
 pub const CHECKPOINT_FORMAT: u32 = 14;
-/// Of a file's held edits, a checkpoint keeps only the last so many in memory. Nobody may ever decide the others.
-const RESIDENT_HELD: usize = 2048;
 
 /// A track as bytes. Store `spilled` in its archive before using the track again.
 #[derive(Clone, Debug)]
@@ -166,19 +164,13 @@ impl Track {
     pub fn checkpoint(&mut self) -> Checkpoint {
         // The busier a file, the further back its late edits and its decisions reach.
         let contested = u32::try_from(self.ledger.conflicts.len()).unwrap_or(u32::MAX).saturating_mul(32);
-        self.checkpoint_with((self.records.count() / 16).max(contested).clamp(8, 8192), RESIDENT_HELD)
+        self.checkpoint_keeping((self.records.count() / 16).max(contested).clamp(8, 8192))
     }
 
-    /// A checkpoint that keeps this many of the latest edits in memory, and as many held ones, beside those that it must.
+    /// A checkpoint that keeps this many of the latest edits in memory, beside those that it must.
     pub fn checkpoint_keeping(&mut self, latest: u32) -> Checkpoint {
-        self.checkpoint_with(latest, latest as usize)
-    }
-
-    fn checkpoint_with(&mut self, latest: u32, held: usize) -> Checkpoint {
         let first_recent = self.records.count().saturating_sub(latest);
-        let first_held = self.ledger.edits().nth_back(held).map_or(0, |edit| edit + 1);
-        let active =
-            |edit: Ref| edit >= first_recent || edit >= first_held && self.ledger.entry(edit).is_some();
+        let active = |edit: Ref| edit >= first_recent || self.ledger.entry(edit).is_some();
         let live = self.runs.iter().chain(&self.covered).flat_map(|run| [run.maker, run.origin]);
         let live: Set<Ref> = live.chain([CREATE, self.deepest]).collect();
         debug_assert!(
@@ -187,17 +179,16 @@ impl Track {
         let spilled =
             self.records.evict(|edit| live.contains(&edit) || active(edit), !self.ledger.is_empty());
 
-        self.drop_dead_text(first_recent, first_held);
+        self.drop_dead_text(first_recent);
         let head = codec::append(&(CHECKPOINT_FORMAT, &*self), Vec::with_capacity(self.weight()));
         Checkpoint { head, spilled }
     }
 
-    /// Keeps the live lines, and the short stretches that edits from `first_recent` on and contested ones from
-    /// `first_held` on wrote or would replace, which are what the sides of conflicts show.
-    fn drop_dead_text(&mut self, first_recent: Ref, first_held: Ref) {
+    /// Keeps the live lines, and the short stretches that contested edits or those from `first_recent` on wrote
+    /// or would replace, which are what the sides of conflicts show.
+    fn drop_dead_text(&mut self, first_recent: Ref) {
         const DEAD_SEGMENT_BYTES: usize = 8 << 10;
-        let active =
-            |edit: Ref| edit >= first_recent || edit >= first_held && self.ledger.entry(edit).is_some();
+        let active = |edit: Ref| edit >= first_recent || self.ledger.entry(edit).is_some();
         let written = self.pool.segments().filter(|(lines, _)| active(lines.edit));
         let replaced =
             self.contested_lines().into_iter().filter_map(|lines| Some((lines, self.pool.find(lines)?)));
@@ -247,7 +238,7 @@ impl Track {
         let in_use = [CREATE, self.named_by().unwrap_or(CREATE), self.deepest];
         self.records.rest(if is_name { &in_use } else { &[] });
         if self.pool.has_grown() {
-            self.drop_dead_text(self.records.count().saturating_sub(RECENT), 0);
+            self.drop_dead_text(self.records.count().saturating_sub(RECENT));
         }
     }
 

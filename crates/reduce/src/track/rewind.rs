@@ -57,7 +57,7 @@ impl Track {
             Some(&CREATE) => return Ok(Track::new(self.records.file, self.records.kind)),
             _ => self.clone(),
         };
-        track.ledger.has_own_receipts |= !repeated.is_empty();
+        track.ledger.own_receipts.extend(repeated.iter().flat_map(|(edits, _)| edits.clone()));
         let mut work = Work::begin(&mut track, archive)?;
         for (edits, receipt) in repeated {
             edits

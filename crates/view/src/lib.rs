@@ -401,7 +401,7 @@ impl View {
     pub fn notices(&self, from: From, shards: ShardSet, homes: ShardSet) -> Heard {
         let catalog = self.catalog();
         let home_of = |grant| catalog.key_of(grant).ok().flatten().map(Shard::of_key);
-        self.conflicts.notices.lock().after(from, [shards, homes], home_of)
+        self.conflicts.notices.lock().for_homes(from, [shards, homes], home_of)
     }
 
     /// The notices of the files in `shards` that are meant for an author's key.

@@ -84,14 +84,6 @@ impl Collector {
         Self { mailbox, live, views, peers, sources, doubts, chosen_by, passed, newest, calls }
     }
 
-    /// Has it collect all that has happened since a cut. With none, it gets each view's last few notices.
-    pub fn starting_at(mut self, start: Option<Snapshot>) -> Self {
-        start.iter().for_each(|start| self.mailbox.note_gap(ShardSet::ALL, start.token.packs.clone()));
-        self.newest = start.map(|start| Arc::new((0, start)));
-        self.passed.fill(self.newest.clone());
-        self
-    }
-
     pub async fn run(mut self) {
         let (mut used, mut due) = (Instant::now(), Instant::now());
         while self.live.is_ready() && used.elapsed() < IDLE {
@@ -225,9 +217,7 @@ impl Collector {
 
     fn take_in(&mut self, node: NodeId, batch: Result<Batch>) {
         let Some(mut source) = self.sources.remove(&node) else { return };
-        // A view that has just gained a shard lacks notices that the next region has. Every watcher would have them worked out.
-        let batch = batch.ok().filter(|it| it.missed.is_none() || !self.has_stand_ins(node, source.shards));
-        let Some(Batch { serves, notices, missed, place, is_all, has_passed_mark }) = batch else {
+        let Ok(Batch { serves, notices, missed, place, is_all, has_passed_mark }) = batch else {
             self.sources.insert(node, Source { call: None, ..source });
             self.doubt(node, ShardSet::default());
             return self.choose_sources();
@@ -262,17 +252,6 @@ impl Collector {
         self.sources.insert(node, Source { call: None, ..source });
         self.doubt(node, serves);
         self.choose_sources();
-    }
-
-    /// Whether a node is of this region, and others could go on from its last mark.
-    fn has_stand_ins(&self, node: NodeId, shards: ShardSet) -> bool {
-        let topology = self.peers.topology();
-        let is_fit = |id: &NodeId| {
-            !topology.is_near(*id) && !self.doubts.contains_key(id) && !self.peers.has_stopped(*id)
-        };
-        topology.is_near(node)
-            && self.oldest_passed(shards).is_some()
-            && shards.iter().all(|shard| topology.serving(shard).iter().any(is_fit))
     }
 
     fn doubt(&mut self, node: NodeId, serves: ShardSet) {

@@ -15,8 +15,6 @@ use crate::bell::{Bell, Listener};
 const NOTICES_PER_ANSWER: usize = 4096;
 /// Past so many, the oldest gaps are joined.
 const GAPS: usize = 1024;
-/// A collector notes four cuts a second.
-const DONE_CUTS: usize = 80;
 
 /// Whose mail to take.
 pub enum Reader<'a> {
@@ -87,8 +85,7 @@ struct Contents {
     dropped: Cut,
     gaps: VecDeque<Gap>,
     addressees: FxHashMap<PublicKey, Addressee>,
-    /// The last that were [noted](Mailbox::note_done), oldest first.
-    done: VecDeque<Snapshot>,
+    done: Option<Snapshot>,
     was_used: bool,
     is_closed: bool,
 }
@@ -171,13 +168,7 @@ impl Mailbox {
 
     /// Notes that all that `done` has caused is here, or in a gap.
     pub(super) fn note_done(&self, done: Snapshot) {
-        let all = &mut self.contents.lock().done;
-        all.drain(..all.len().saturating_sub(DONE_CUTS));
-        all.push_back(done);
-    }
-
-    pub(super) fn done_a_while_ago(&self) -> Option<Snapshot> {
-        self.contents.lock().done.front().cloned()
+        self.contents.lock().done = Some(done);
     }
 
     pub(super) fn close(&self) {
@@ -265,7 +256,7 @@ impl Mailbox {
         }
         match unheard.next() {
             Some((number, _)) => Mail { next: number, ..mail },
-            None => Mail { next: contents.next(), done: contents.done.back().cloned(), ..mail },
+            None => Mail { next: contents.next(), done: contents.done.clone(), ..mail },
         }
     }
 }

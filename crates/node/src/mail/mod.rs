@@ -51,8 +51,6 @@ impl Mailboxes {
             all.into_iter().map(|(_, keys)| keys).find(|keys| keys.covers(&wanted) && open.len() < SHARES)
         };
         let homes = own.or_else(keepers).unwrap_or(ShardSet::ALL);
-        // Authors who come from another mailbox have heard nothing for some seconds.
-        let start = open.first().filter(|_| wanted != ShardSet::ALL).and_then(|it| it.done_a_while_ago());
         *count += 1;
         let mailbox = Arc::new(Mailbox::new(
             live.listeners.id.wrapping_add(*count),
@@ -60,7 +58,7 @@ impl Mailboxes {
             live.view.room_for_notices(),
         ));
         let collector = Collector::new(mailbox.clone(), live.clone(), self.views.clone(), self.peers.clone());
-        tokio::spawn(collector.starting_at(start).run());
+        tokio::spawn(collector.run());
         open.push(mailbox.clone());
         mailbox
     }

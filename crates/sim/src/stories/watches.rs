@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use ogv_client::{Happened, Watching};
-use ogv_core::api::Subject;
-use ogv_core::{Grant, Kind, Level, OpId, SecretKey, Shard};
+use ogv_core::{Level, OpId, Shard};
 use parking_lot::Mutex;
 
 use super::*;
@@ -208,29 +207,6 @@ fn a_watcher_hears_all_while_shards_move() {
     for round in 0..20 {
         assert!(scene.hears_of_new_edits(5000) && scene.hears(&before, 0), "round {round}");
     }
-    assert_eq!(scene.calls("catch_up").iter().sum::<u64>(), 0);
-}
-
-#[test]
-fn a_watcher_needs_no_look_at_the_past_when_its_own_node_dies() {
-    let mut scene = Scene::unwatched();
-    // The other nodes have watchers of their own.
-    for (node, keys) in scene.world.layout().mailboxes("r0") {
-        let mut all = (0..).map(|it: u32| SecretKey::from_seed(ogv_core::Hash::of(&it.to_le_bytes()).0));
-        let key = all.find(|it| keys.contains(Shard::of_key(it.public()))).unwrap().public();
-        let (admin, name) = (scene.writer.clone(), format!("at-{}", node.0));
-        let grant = Grant { key, name, kind: Kind::Agent, admin: false, vouch: false };
-        let grant = scene.world.wait(1, async move { Ok(admin.grant(grant).await?) }).op;
-        let polls = scene.watcher.clone().on_node(node).notices(Subject::Author(grant), scene.writer.token());
-        scene.world.spawn(0, async move { _ = polls.try_collect::<Vec<_>>().await });
-    }
-    scene.world.run_for(4000);
-    scene.watch();
-    assert!(scene.hears_of_new_edits(1000));
-    let last = scene.hold_edits();
-    scene.world.kill(scene.home).unwrap();
-    assert!(scene.hears_of_new_edits(15_000) && scene.hears(&last, 0));
-    assert_eq!(scene.calls("catch_up").iter().sum::<u64>(), 0);
 }
 
 /// A view that is built again makes notices of all its files' past.

@@ -158,7 +158,7 @@ impl Notices {
     }
 
     /// Those of the files in `shards`, for keys of `homes`. `home_of` may know the shard of a grant's key.
-    pub fn after(
+    pub fn for_homes(
         &self,
         from: From,
         [shards, homes]: [ShardSet; 2],
@@ -176,9 +176,16 @@ impl Notices {
             }
             known.get().into_iter().flatten().flatten().any(|&home| homes.contains(home))
         };
-        let is_wanted = |it: &&Kept| {
+        self.those(from, |it| {
             shards.contains(Shard::of_file(it.notice.file)) && (homes == ShardSet::ALL || is_at_home(it))
-        };
+        })
+    }
+
+    pub fn after(&self, from: From, is_wanted: impl Fn(&Notice) -> bool) -> Heard {
+        self.those(from, |it| is_wanted(&it.notice))
+    }
+
+    fn those(&self, from: From, is_wanted: impl Fn(&Kept) -> bool) -> Heard {
         let (start, is_complete) = match from {
             From::Number(number) => (number.clamp(self.first, self.next()), number >= self.first),
             From::Beyond(snapshot) => {
@@ -193,7 +200,7 @@ impl Notices {
             missed.1
         });
         let next = self.next().min(start + NOTICES_PER_ANSWER);
-        let found = (start..next).filter_map(|number| self.get(number)).filter(is_wanted);
+        let found = (start..next).filter_map(|number| self.get(number)).filter(|it| is_wanted(it));
         let making = |it: &Kept| Making { cut: it.made.1.clone(), after: it.after };
         let notices = found.map(|it| (it.notice.clone(), making(it))).collect();
         Heard { notices, next, is_all: next == self.next(), missed }

@@ -22,6 +22,7 @@ kept up to date, so their figures belong to the commits that they name, and a la
 |---|---|
 | [What a full machine waits for](a-full-machine.md) | Too many workers, locks held without a core, and why 20,000 a second is still missed |
 | [The door](the-door.md) | Why only new work waits, how sponsors take turns, and what an overload still costs |
+| [A door without excuses](a-door-without-excuses.md) | Why the lateness that a node allows goes by how busy it is, and when clients should go elsewhere |
 | [Upgrading one region at a time](upgrading-by-regions.md) | Why not a switch of all nodes at once, which calls are frozen, and what was left out |
 | [Applying in lanes, and decoding once](applying-in-lanes.md) | The serial limit of a view, and why it still keeps its own text |
 | [From a client's frame to a saved pack](the-nodes-plain-path.md) | Signatures, a lone edit's short way, the tick, and why threads do not work in rounds |

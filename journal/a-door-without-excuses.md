@@ -55,5 +55,5 @@ A node that shared its cores with busy loops did not set its region's rate with 
 
 ## The heal of a regional cluster
 
-After 30 s apart at 5,000 a second, nine nodes had 12,000 to 17,000 conflicts to decide. With the old door the rate fell to 3,600 for over 30 s, on three times the usual cores. On two cores a node, with the new, it fell to about 2,800, and the home region's to 400.
+After 30 s apart at 5,000 a second, nine nodes had 12,000 to 17,000 conflicts to decide. With the old door the rate fell to 3,600 for over 30 s, with about 20 cores busy. On two cores a node, with the new, it fell to about 2,800, and the home region's to 400.
 The stores had caught up within 3 s, so the feed is not the cause. Watchers' catching up took 10 to 29% of the nodes' time, and deciding 30 to 48% of the load's. The backlog was not gone in either run.

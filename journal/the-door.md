@@ -2,6 +2,7 @@
 
 **Problem.** Offered three times its capacity, a cluster on 32 cores landed 67 to 75% of it, held twice the usual share, and a steady load was not back 10 s later.
 Edits waited between their read and their save, so they grew stale, and deciding them took the cores. The [window](admission-window.md) did not see that queue, as the nodes' own threads were never full.
+[A later page](a-door-without-excuses.md) replaces the excuses and the rule on other regions that are described here.
 
 **Method.** `benches/collapse.py`, with three nodes and the load on the same cores, in the `timing` profile. The earlier check gave the nodes two cores of their own, and passed.
 This one fails 0.5.0 on six cores: 87% landed, 11.4% were held against 3.8%, and the steady load was not back.

@@ -183,6 +183,11 @@ impl View {
         self.storage.compact().await
     }
 
+    /// Reads a few MiB of its files, for the loads that follow a start. Says whether there were any left.
+    pub fn read_ahead(&self) -> bool {
+        self.storage.ahead.step()
+    }
+
     /// Tells whether its files are still in use. A commit or a compaction that is given up still ends its step, which
     /// can outlast the view, and would spoil another in the same directory.
     pub fn watch_use(&self) -> impl Fn() -> bool + use<> {

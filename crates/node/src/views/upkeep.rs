@@ -99,11 +99,21 @@ pub(super) struct Upkeep {
 impl Upkeep {
     pub fn start(self, random: u64) -> JoinSet<Result<()>> {
         let (upkeep, mut tasks) = (Arc::new(self), JoinSet::new());
+        tasks.spawn(upkeep.clone().read_ahead());
         tasks.spawn(upkeep.clone().keep_compacting());
         tasks.spawn(upkeep.clone().keep_shedding());
         tasks.spawn(upkeep.clone().keep_writing());
         tasks.spawn(upkeep.keep_committing(random));
         tasks
+    }
+
+    async fn read_ahead(self: Arc<Self>) -> Result<()> {
+        loop {
+            let view = self.view.clone();
+            if !blocking(move || view.read_ahead()).await {
+                return Ok(());
+            }
+        }
     }
 
     async fn keep_shedding(self: Arc<Self>) -> Result<()> {

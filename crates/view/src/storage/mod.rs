@@ -1,5 +1,6 @@
 //! What a view keeps on disk: logs, a table and a stash, which are committed together. It knows nothing of files or cuts.
 
+mod ahead;
 mod compress;
 pub mod keys;
 mod log;
@@ -12,6 +13,7 @@ pub mod varint;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use ahead::Ahead;
 pub use compress::{Compressor, expanded_size, noted, with_note};
 pub use keys::{BranchKey, FileIx, Key};
 pub use log::Space;
@@ -37,6 +39,7 @@ pub struct Storage {
     pub logs: Logs,
     pub rows: Rows,
     pub stash: Stash,
+    pub ahead: Ahead,
     pub compressor: Compressor,
     pub authors: Numbers<OpId>,
     pub streams: Numbers<StreamId>,
@@ -77,13 +80,15 @@ impl Storage {
         let (ends, manifest) = rows.get::<((Ends, u64), M)>(Key::Manifest)?.unzip();
         let (ends, sectors) = ends.unwrap_or_default();
         let storage = Storage {
-            logs: Logs::open(file, &ends, rows.all(Key::Extent(Space::NAMES, 0))?)?,
+            logs: Logs::open(file.clone(), &ends, rows.all(Key::Extent(Space::NAMES, 0))?)?,
             compressor: Compressor::load(&rows)?,
             authors: Numbers::load(&rows, Key::Author)?,
             streams: Numbers::load(&rows, Key::Stream)?,
             most_unwritten: (cache_bytes as usize / 2).clamp(BUFFER_BYTES, MOST_UNWRITTEN),
             is_broken: AtomicBool::new(false),
-            stash: Stash::open(stash, &rows, sectors, cache_bytes / RETIRED_SHARE)?,
+            stash: Stash::open(stash.clone(), &rows, sectors, cache_bytes / RETIRED_SHARE)?,
+            // The caches are empty, so the kernel has their memory.
+            ahead: Ahead::new([&stash, &file], cache_bytes)?,
             rows,
         };
         Ok((storage, manifest))

@@ -277,26 +277,56 @@ async fn a_file_has_one_history_in_whatever_order_its_packs_came() {
 }
 
 #[tokio::test]
-async fn a_damaged_log_gives_an_error_and_never_another_tree() {
+async fn a_damaged_log_or_stash_gives_an_error_and_never_another_tree() {
     let world = World::new(&mut StdRng::seed_from_u64(2), 60);
-    let mut noticed = 0;
-    for seed in 0..40 {
+    let mut noticed = [0, 0];
+    for (seed, has_checkpoints) in (0..40).flat_map(|seed| [(seed, false), (seed, true)]) {
         let disk = MemoryDisk::new(seed);
         let view = open(&disk, &world, 0).unwrap();
         feed(&view, &world, 60);
+        if has_checkpoints {
+            view.materialise(ALL).unwrap();
+        }
         view.commit().await.unwrap();
         let right = view.sums(view.shards(), &view.now().unwrap()).unwrap().sums;
         let disk = disk.after_power_loss();
-        disk.corrupt("half-0/log").unwrap();
+        disk.corrupt(if has_checkpoints { "half-0/stash" } else { "half-0/log" }).unwrap();
         match open(&disk, &world, 0).and_then(|view| view.sums(view.shards(), &view.now()?)) {
             Ok(part) => assert_eq!(part.sums, right),
             Err(error) => {
                 assert_eq!(error.code, Code::Corrupt);
-                noticed += 1;
+                noticed[usize::from(has_checkpoints)] += 1;
             }
         }
     }
-    assert!(noticed > 10);
+    assert!(noticed[0] > 10 && noticed[1] > 0, "{noticed:?}");
+}
+
+#[tokio::test]
+async fn the_room_of_old_checkpoints_is_used_again_and_every_past_cut_still_reads() {
+    for seed in 0..seeds(4) {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let (world, mut sizes) = (World::new(random, 160), Vec::new());
+        for commits in [false, true] {
+            let (disk, config) =
+                (Arc::new(MemoryDisk::new(seed)), |half| Config { cache_bytes: 1, ..config(&world, half) });
+            let views = [0, 1]
+                .map(|half| Arc::new(View::open(disk.clone(), &format!("{half}"), config(half)).unwrap()));
+            for (count, view) in (1..=160).flat_map(|count| views.iter().map(move |view| (count, view))) {
+                feed(view, &world, count);
+                view.materialise(ALL).unwrap();
+                if commits {
+                    view.commit().await.unwrap();
+                }
+            }
+            let metrics = views.iter().flat_map(|view| view.metrics());
+            sizes.push(metrics.filter(|(name, _)| *name == "view_stash_bytes").map(|it| it.1).sum::<f64>());
+            for count in (8..=160).step_by(8).filter(|_| commits) {
+                check(&views, &world, &token_of(vec![&world.packs[count - 1]]), &past(random, &world, count));
+            }
+        }
+        assert!(sizes[1] < 0.8 * sizes[0], "seed {seed}: {sizes:?}");
+    }
 }
 
 #[tokio::test]

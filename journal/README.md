@@ -141,6 +141,7 @@ These replace what the pages below say on the same subjects.
 | [What an operation of the peak costs](cost-of-the-peak.md) | Why one busy project swamped a cluster, and the cache on disk |
 | [The view's table: an LSM tree, a B-tree or memory](the-views-table.md) | Three ways to keep the indexes |
 | [Old text: kept in the view, or fetched from the stores](old-text.md) | Whether a region needs each edit twice |
+| [What a region keeps of an operation](what-a-region-keeps.md) | The bytes by kind, checkpoints that make way, and what a restart loads |
 | [Taking in an edit, and large work beside it](taking-in-an-edit.md) | What applying an edit costs |
 | [Finding conflicts, and telling their authors](finding-conflicts.md) | The index of open conflicts, and notices in place of polling |
 | [Keeping the hot file from taking the cluster](hot-file.md) | One file that hundreds of agents edit |

@@ -22,7 +22,7 @@ The second would still shorten the stop of a small cluster, and nothing here sta
 
 - **The release is in each message, and not in the handshake.** The plan had a second kind of connection for the frozen calls. Instead all nodes connect as `ogv-pact/1`, and a call's head has one more byte:
   the caller's release, or 0 for the pact. A feed link had a byte for its protocol already. So there are no more connections, no node remembers a release that could go stale, and the simulator,
-  which has no TLS, runs the real refusal. The budgets held unchanged. A refusal costs a round trip, but only on the way to a second choice.
+  which has no TLS, runs the real refusal. The budgets of a land held, and that of idle nodes rose by 50 bytes a second. A refusal costs a round trip, but only on the way to a second choice.
 - **The pact** has a call only if a promise needs another region's answer. Glances stay out, so a claim takes the whole look where the nearest other seat has another release. So do forwarded calls, reads, the audit and loads.
   A node's status is frozen without its histograms. `Defers` only saves time, but rivals in different regions would otherwise wait for each other's timeouts.
 - **A client** takes a refused handshake for a node that is down. A read fails for good only if a node of every region has refused it. A write never does, because a final error would deny an earlier copy that may be saved.
@@ -46,7 +46,7 @@ All on four cores of a crowded machine, with round trips of 60, 100 and 150 ms f
 |---|---|
 | Six nodes under `peak`, through five steps, of which one goes back. Offered more, they landed 410 to 600 a second. | At 300 and at 200 a second, nothing failed, was wrong or was lost. The longest landings took 2.3 and 1.7 s. |
 | The check of promises, with four upgrades of two regions and back, and no other fault | Nothing broke, in 11,280 operations. HTTP programs wrote through the new release beside the others. |
-| The simulator | 200 seeds in each cast, with 111 upgrades, kept the promises. |
+| The simulator | 320 seeds in each cast, with 174 upgrades, kept the promises. 400 more of users, with 76, found one [bug](bugs/unsynced-packs-of-a-lost-disk.md), in a run with no upgrade. |
 
 The simulator's first 200 seeds had 12 failures, all of one wrong guess: a simulated client changed its release in place, and kept the refusals that its links remember for 100 ms. It then found every region refusing.
 A real client is a new process. Old and new clients now overlap for 200 ms there.

@@ -10,3 +10,4 @@ One machine neither lands 30,000 operations a second nor holds three regions' hi
 Eight machines a region are the fewest whose disks hold the history.
 
 Twenty-four machines of four cores did not hold it, so the run to 80 million has eight cores on each.
+That run collapsed after its first faults. Does the cluster now come through them, and what grows next?

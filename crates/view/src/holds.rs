@@ -6,6 +6,15 @@ use ogv_core::{Cut, FileId, Held, Position, Result, Role, TrackKind};
 use crate::{Snapshot, View};
 
 impl View {
+    /// The files of this view that have changed after `since`, and may have an open conflict at `now`.
+    pub fn contested_since(&self, since: &Snapshot, now: &Snapshot) -> Vec<FileId> {
+        let index = self.conflicts.index.lock();
+        let mut files = [index.open_files(), index.unsure_at(now)].concat();
+        drop(index);
+        files.retain(|&ix| self.files.get(ix).tick().max(self.namespace.paths.stirred(ix)) > since.lower);
+        self.files.by_id(files, None).into_iter().map(|(file, _)| file).collect()
+    }
+
     /// What a `Hold` must name to take an applied edit out: that, and all that is built on it. It is nothing if a change
     /// has landed on top, as no hold takes that back.
     pub fn to_hold(&self, held: Held, now: &Snapshot) -> Result<Vec<Held>> {

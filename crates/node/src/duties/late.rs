@@ -15,7 +15,7 @@ use ogv_core::{
     Body, Code, Conflict, ConflictKind, Contender, Cut, Edit, Fate, FileId, FileView, Held, Level, OpId,
     Position, codec,
 };
-use ogv_core::{RepoPath, Result, Shard, StreamId, Terms, Token, TrackKind, Wanted, WantedConflicts};
+use ogv_core::{Result, StreamId, Terms, Token, TrackKind, Wanted, WantedConflicts};
 use ogv_disk::{Disk, blocking};
 use ogv_transport::Client;
 use ogv_view::Snapshot;
@@ -254,10 +254,8 @@ impl Duties {
                 live.reach(&*self.feeds.news().await?).await?;
             }
             let (since, until) = (seen.clone(), now.clone());
-            let changed = live
-                .slowly(move |view| view.changed(&since, &RepoPath::default(), None, usize::MAX - 1, &until));
-            let files = changed.await?.items.into_iter().map(|it| it.file);
-            let own = files.filter(|&file| live.shards.contains(Shard::of_file(file)));
+            // What was displaced is in a conflict. Changes to several files wait while this goes on.
+            let own = live.slowly(move |view| Ok(view.contested_since(&since, &until))).await?.into_iter();
             let late = Arc::new(late);
             let mend = async |file| -> Result<_> {
                 self.keep_copies(live, file, &late).await?;

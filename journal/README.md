@@ -27,6 +27,7 @@ kept up to date, so their figures belong to the commits that they name, and a la
 | [Applying in lanes, and decoding once](applying-in-lanes.md) | The serial limit of a view, and why it still keeps its own text |
 | [From a client's frame to a saved pack](the-nodes-plain-path.md) | Signatures, a lone edit's short way, the tick, and why threads do not work in rounds |
 | [The client's short way](the-clients-short-way.md) | A plain edit without copies or hedges, faster diffs, and why that gains so little |
+| [What a process has already](what-a-process-has-already.md) | The client's ledger, pictures that its agents share, and why its time hardly falls |
 | [Backing up only what is new](backing-up-what-is-new.md) | How a base's cut is found without reading it, and what makes a chain |
 | [Files that must never be blended](generated-files.md) | Why one hunk over the whole file, and why the root's `.gitattributes` is read as it stands |
 | [Moves between files and edits](moves-between-files.md) | Why a second count and not another guess, and how a branch came to decide by main's rules |

@@ -4,9 +4,10 @@
 //! line that only reads the same. So this changes no line, and names each such text.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::BuildHasher;
 
 use ogv_core::{EditId, FileId, OpId, Piece, RepoPath, Signed, split_lines};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use crate::Left;
 use crate::counting::merged_file::counted;
@@ -32,6 +33,10 @@ pub(crate) struct Count<'a> {
     pub missed_before: Vec<&'a [u8]>,
     /// Those of `newer` that stand just where equal lines come back.
     pub beside: Vec<&'a [u8]>,
+    /// What it takes the last line of.
+    pub going: Vec<&'a [u8]>,
+    /// What those edits had taken out, and the file stays without.
+    pub kept_out: Vec<&'a [u8]>,
     /// What it puts in, as the numbers of each edit's lines. `placed` has only those whose operations are at hand.
     pub copied: BTreeMap<EditId, Vec<u32>>,
     /// Those of `missed` whose remover is known, each with that.
@@ -45,12 +50,19 @@ pub(crate) struct Lookalikes {
     within: Vec<Left>,
     copied: BTreeMap<EditId, Vec<u32>>,
     taken_by: BTreeMap<OpId, Vec<Vec<u8>>>,
+    /// As hashes, since an undo may take out millions of lines.
+    going: Vec<u64>,
+    kept_out: Vec<Vec<u8>>,
 }
 
 impl Lookalikes {
     fn missed(&self) -> impl Iterator<Item = &[u8]> {
         self.taken_by.values().flatten().map(Vec::as_slice)
     }
+}
+
+fn hash(text: &[u8]) -> u64 {
+    FxBuildHasher.hash_one(text)
 }
 
 /// The operations that [`across`] needs: none, unless others have taken undone lines out.
@@ -66,9 +78,18 @@ pub(crate) fn across(files: &BTreeMap<FileId, Lookalikes>, operations: &BTreeMap
     let removers = BTreeSet::from_iter(files.values().flat_map(|it| it.taken_by.keys()));
     let removers = removers.into_iter().filter_map(|op| Some((op, written_by(operations.get(op)?))));
     let written = BTreeMap::from_iter(removers);
+    let kept_out = FxHashSet::from_iter(files.values().flat_map(|it| &it.kept_out).map(|it| hash(it)));
+    let stranded =
+        FxHashSet::from_iter(files.values().flat_map(|it| &it.going).filter(|it| kept_out.contains(it)));
     let mut all = Vec::new();
-    for (file, own @ Lookalikes { path, within, copied, taken_by }) in files {
+    for (file, own @ Lookalikes { path, within, copied, taken_by, kept_out, .. }) in files {
         all.extend_from_slice(within);
+        let gone = kept_out.iter().map(Vec::as_slice).filter(|it| stranded.contains(&hash(it)));
+        all.extend(remark(
+            path,
+            "gone, although it had only been moved, as its old place has been changed",
+            gone,
+        ));
         let placed = copied.iter().flat_map(|(edit, numbers)| {
             let lines = lines_in(operations, *edit).unwrap_or_default();
             numbers.iter().filter_map(move |&it| lines.get(it as usize).copied().map(counted))
@@ -112,7 +133,16 @@ impl Count<'_> {
         for (op, text) in self.taken_by.iter().filter(|(_, text)| is_worded(text)) {
             taken_by.entry(*op).or_default().push(counted(text).to_vec());
         }
-        Lookalikes { path: path.clone(), within: self.remarks(path), copied: self.copied.clone(), taken_by }
+        let going = self.going.iter().map(|it| hash(it)).collect();
+        let kept_out = self.kept_out.iter().map(|it| it.to_vec()).collect();
+        Lookalikes {
+            path: path.clone(),
+            within: self.remarks(path),
+            copied: self.copied.clone(),
+            taken_by,
+            going,
+            kept_out,
+        }
     }
 
     /// Names the missed lines that the file no longer has, where nothing says who took them.

@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use ogv_core::api::{Removals, Remover, Removers, UNDER_WAY_MS};
-use ogv_core::{Conflict, Contender, Edit, EditId, FileId, FileView, OpId, Piece, Source, split_lines};
+use ogv_core::{
+    Conflict, Contender, Cut, Edit, EditId, FileId, FileView, OpId, Piece, Position, Source, split_lines,
+};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::counting::merged_file::counted;
@@ -26,8 +28,6 @@ pub(crate) struct Elsewhere<'a> {
     /// The earliest held edit that the decision takes.
     first: &'a Source,
     rivals: Vec<&'a Contender>,
-    /// The rivals that have also changed other stretches, and so may have written over the place of a cut.
-    wide_rivals: Vec<EditId>,
     /// Ascending, each with the writer of each of its lines that a keep would take out. One that has left the file has none.
     texts: Vec<(Bytes, Vec<EditId>)>,
     /// Once that has been worked out.
@@ -102,15 +102,14 @@ impl<'a> Elsewhere<'a> {
         }
         let texts =
             Vec::from_iter(texts.into_iter().map(|(text, writers)| (Bytes::copy_from_slice(text), writers)));
-        let is_wide = |rival: &&&Contender| {
-            sides(rival).iter().any(|it| stretches().all(|at| it.at.end < at.start || at.end < it.at.start))
-        };
-        let wide_rivals = rivals.iter().filter(is_wide).map(|it| view.source(it.source).edit).collect();
-        let found =
-            Self { view, first, rivals, wide_rivals, texts, question: None, removers: Removers::default() };
-        let has_others =
-            found.has_departed() || !found.wide_rivals.is_empty() || found.others().next().is_some();
-        (has_others && !found.texts.is_empty()).then_some(found)
+        (!texts.is_empty()).then(|| Self {
+            view,
+            first,
+            rivals,
+            texts,
+            question: None,
+            removers: Removers::default(),
+        })
     }
 
     fn has_departed(&self) -> bool {
@@ -132,7 +131,7 @@ impl<'a> Elsewhere<'a> {
 
     /// The operations that it needs first.
     pub fn operations(&self) -> impl Iterator<Item = OpId> {
-        self.wide_rivals.iter().chain([&self.first.edit]).map(|it| it.op)
+        self.rivals.iter().map(|it| self.view.source(it.source)).chain([self.first]).map(|it| it.edit.op)
     }
 
     pub fn ask(&mut self, facts: &Facts) -> Planning<()> {
@@ -159,10 +158,16 @@ impl<'a> Elsewhere<'a> {
         };
         let seen = BTreeSet::from_iter(read.iter().copied().chain(makers(held)));
         let sources = || self.view.sources.iter();
-        let last =
-            sources().filter(|it| seen.contains(&it.edit)).map(|it| it.stamp).max().unwrap_or_default();
-        let is_unseen = |it: &Source| it.stamp + UNDER_WAY_MS >= last && !seen.contains(&it.edit);
-        let rivals = all(self.wide_rivals.iter().map(|it| edit_in(facts, *it)))?;
+        let known = Vec::from_iter(sources().filter(|it| seen.contains(&it.edit)));
+        let last = known.iter().map(|it| it.stamp).max().unwrap_or_default();
+        // A clock may be slow, so the order of packs counts too.
+        let packs = Cut::from_iter(known.iter().map(|it| it.receipt.position));
+        let is_later = |at: Position| packs.iter().any(|it| it.stream == at.stream) && !packs.contains(at);
+        let is_unseen = |it: &Source| {
+            (it.stamp + UNDER_WAY_MS >= last || is_later(it.receipt.position)) && !seen.contains(&it.edit)
+        };
+        // A rival may have written over the place of a cut.
+        let rivals = all(self.rivals.iter().map(|it| edit_in(facts, self.view.source(it.source).edit)))?;
         let mut under = BTreeSet::from_iter(rivals.into_iter().flatten().flat_map(makers));
         under.retain(|it| !seen.contains(it) && *it != self.view.file.0);
         sources().filter(|it| !is_unseen(it)).for_each(|it| _ = under.remove(&it.edit));

@@ -478,14 +478,49 @@ impl<'a, 'l, 'g> Restoring<'a, 'l, 'g> {
         }
     }
 
+    /// The texts that leave the file altogether, and those that the undone edits had taken out and that it stays without.
+    fn stranded(&self, fresh: &[Void]) -> [Vec<&[u8]>; 2] {
+        let standing = |stays| {
+            self.standing
+                .iter()
+                .zip(&self.stays)
+                .filter(move |it| *it.1 == stays)
+                .map(|it| counted(&it.0.text))
+        };
+        let mut going = FxHashSet::from_iter(standing(false).filter(|it| is_worded(it)));
+        let removers = FxHashSet::from_iter(fresh.iter().map(|it| it.by));
+        let removed = FxHashSet::from_iter(fresh.iter().flat_map(|it| &it.hunk.old));
+        let (mut edits, mut found) = (FxHashMap::<SourceIx, Vec<&[u8]>>::default(), Vec::new());
+        for (at, (line, gone)) in self.ghosts.iter().enumerate() {
+            let Some((id, (source, number))) = line.id().zip(line.copy) else { continue };
+            let is_out = !self.ledger.standing.contains_key(&id)
+                && (removers.contains(&gone.by) || removed.contains(&id));
+            if is_out || self.coming.contains(&at) {
+                let lines =
+                    edits.entry(source).or_insert_with(|| self.request.lines_of(source).unwrap_or_default());
+                found.extend(
+                    lines.get(number as usize).map(|text| (counted(text), self.coming.contains(&at))),
+                );
+            }
+        }
+        let mut kept_out =
+            FxHashSet::from_iter(found.iter().filter(|it| !it.1 && is_worded(it.0)).map(|it| it.0));
+        for text in standing(true).chain(found.iter().filter(|it| it.1).map(|it| it.0)) {
+            (_, _) = (going.remove(text), kept_out.remove(text));
+        }
+        [
+            going.into_iter().collect(),
+            found.into_iter().map(|it| it.0).filter(|it| kept_out.contains(it)).collect(),
+        ]
+    }
+
     /// The texts of the result, beside those of the undone lines that others had taken out already.
     fn count(&self, voids: &Voids, fresh: &[Void]) -> Count<'_> {
         let (Request { view, targets, .. }, mut count) = (self.request, Count::default());
         let returning = FxHashSet::from_iter(self.coming.iter().filter_map(|&at| self.ghosts[at].0.id()));
-        // A decision that takes a move back gives the line's first writer its place again.
-        let decided = fresh.iter().filter(|it| it.step.is_decision());
+        // An undo, or a decision that takes a move back, gives a line of another writer's its place again.
         let revived =
-            FxHashMap::from_iter(decided.flat_map(|it| it.hunk.new.iter().map(|id| (id, it.step.at))));
+            FxHashMap::from_iter(fresh.iter().flat_map(|it| it.hunk.new.iter().map(|id| (id, it.step.at))));
         let is_removed_again = |id: &LineId, by: SourceIx| {
             !self.ledger.standing.contains_key(id)
                 && revived.get(id).is_some_and(|at| self.moments.get(&by).is_none_or(|it| it > at))
@@ -496,6 +531,7 @@ impl<'a, 'l, 'g> Restoring<'a, 'l, 'g> {
                 && voids.undone_at(remover).is_none()
                 && !voids.is_undo(remover)
         };
+        let is_its_own = |id: &LineId, by| targets.contains(&id.0.op) || is_removed_again(id, by);
         // A move that is known for one has been left as it is, unless the line's writer is undone too.
         let is_missed = |id: &LineId, by: SourceIx| {
             is_taken(id, by)
@@ -523,7 +559,7 @@ impl<'a, 'l, 'g> Restoring<'a, 'l, 'g> {
                 () if self.coming.contains(&at) => &mut count.placed,
                 // An equal move's line may come back all the same.
                 () if is_left => &mut count.missed_before,
-                () if targets.contains(&id.0.op) => &mut count.missed,
+                () if is_its_own(&id, gone.by) => &mut count.missed,
                 () => &mut count.missed_before,
             };
             let lines =
@@ -535,12 +571,13 @@ impl<'a, 'l, 'g> Restoring<'a, 'l, 'g> {
             }
             if self.coming.contains(&at) {
                 count.copied.entry(view.source(source).edit).or_default().push(number);
-            } else if targets.contains(&id.0.op) {
+            } else if is_its_own(&id, gone.by) {
                 let remover = view.source(*taken_out.get(&id).unwrap_or(&gone.by)).edit.op;
                 count.taken_by.extend(text.map(|it| (remover, it)));
             }
             removers.extend(taken_out.get(&id).into_iter().chain([&gone.by]));
         }
+        [count.going, count.kept_out] = self.stranded(fresh);
         // Such a line still stands if its remover was undone, and counts again from now on.
         let going =
             taken_out.keys().filter_map(|id| self.ledger.standing.get(id)).filter(|&&at| !self.stays[at]);

@@ -297,7 +297,10 @@ impl World {
         let Some((file, id)) = open.choose(dice) else { return Ok(()) };
         let wanted =
             Wanted { conflicts: WantedConflicts::Deciding { id, first: Vec::new() }, ..everything() };
-        let view = self.all.read(&Target::File(file), &wanted).unwrap();
+        let mut view = self.all.read(&Target::File(file), &wanted).unwrap();
+        for source in &mut view.sources {
+            source.receipt.position.number = 1 + self.deed_of(source.edit.op) as u64;
+        }
         let conflict = &view.conflicts[0];
         let parties = |in_tree| {
             Vec::from_iter(
@@ -392,11 +395,12 @@ impl World {
         let counted = Words::from_iter(
             before.concat().into_iter().filter(|word| self.views().iter().any(|it| is_counted(it, word))),
         );
-        // An undo may give a line twice that was there twice before.
+        // A line may be there twice if it was before an undone deed, or when a held author read it.
+        let is_read = |ops: usize| deed.about.iter().any(|&it| self.deeds[it].read == ops);
         let restored = self
             .past
             .iter()
-            .filter(|_| deed.is_undo)
+            .filter(|it| deed.is_undo || is_read(it.1))
             .map(|it| it.0.each_ref().map(|it| words(&it.lines.text)));
         let restored = Vec::from_iter(restored.chain([before.clone()]));
         self.story.extend((!said.is_empty()).then(|| format!("      {said}")));

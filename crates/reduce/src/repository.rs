@@ -120,8 +120,8 @@ impl Repository {
     }
 
     pub fn removers(&self, sought: &ogv_core::api::Removals) -> Result<ogv_core::api::Removers> {
-        let found =
-            self.with_state(self.find(&Target::File(sought.file))?, |it| it.removers(sought, &(), false))?;
+        let found = self
+            .with_state(self.find(&Target::File(sought.file))?, |it| it.removers(sought, None, &(), false))?;
         Ok(found.expect("only a quick search gives up"))
     }
 

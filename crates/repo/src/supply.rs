@@ -99,7 +99,10 @@ impl Snapshot {
                 let found = self.operations_related(related, facts).await?;
                 return Ok((Fact::Operations(found.iter().map(|it| it.id).collect()), found));
             }
-            Need::Removers(sought) => Fact::Removers(self.removers(sought.clone()).await?),
+            Need::Removers(sought) => {
+                let then = self.at(conflict.ok_or_else(wrong_reply)?.cut.clone());
+                Fact::Removers(then.removers(sought.clone()).await?)
+            }
             Need::Occupants(paths, limit) => {
                 Fact::Occupants(self.sites(paths.clone(), *limit).await?.occupants)
             }

@@ -9,8 +9,8 @@ use ogv_reduce::{Pages, Removed};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
-use crate::View;
 use crate::content::{Effort, Looked};
+use crate::{Snapshot, View};
 
 const CACHE_BYTES: u64 = 8 << 20;
 /// What a page takes besides its lines.
@@ -45,11 +45,11 @@ impl Pages for KeptPages {
 
 impl View {
     /// `None` if a quick look does not suffice.
-    pub fn removers(&self, sought: &Removals, effort: Effort) -> Result<Option<Removers>> {
+    pub fn removers(&self, sought: &Removals, at: &Snapshot, effort: Effort) -> Result<Option<Removers>> {
         let ix = self.find_served(&Target::File(sought.file), &self.timeline.now())?;
         match self.contents.look(ix, None, effort, |_| Ok(None::<Infallible>))? {
             Some(Looked::Track(seen)) => {
-                seen.state().removers(sought, &self.removals, effort == Effort::Quick)
+                seen.state().removers(sought, Some(&at.cut), &self.removals, effort == Effort::Quick)
             }
             None => Ok(None),
         }

@@ -93,6 +93,20 @@ fn a_cut_is_found_however_many_edits_have_come_since() {
     }
 }
 
+/// A node that is behind lacks a later edit, just as an exact client does.
+#[test]
+fn a_cut_that_came_after_the_conflict_was_shown_is_not_fetched() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "0 1 2 3 x 4 5 6")]).await;
+        world.land('E', [put(&f, "0 1 2 3 x 4 5 e")]).await;
+        world.land('A', [put(&f, "0 x 1 2 3 x 4 5 6")]).await;
+        world.land('B', [put(&f, "0 b 1 2 3 x 4 5 6")]).await;
+        let seen = world.only_conflict().await.seen;
+        world.land('D', [put(&world.read("f").await, "0 x 1 2 3 4 5 e")]).await;
+        world.by('C').at(seen.token.clone()).plan_decision(&seen, keep("B")).await.unwrap();
+    })
+}
+
 #[test]
 fn a_keep_brings_back_no_twin_of_a_line_that_both_have_moved() {
     run(async |world| {

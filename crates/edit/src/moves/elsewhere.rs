@@ -7,9 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use ogv_core::api::{Removals, Remover, Removers, UNDER_WAY_MS};
-use ogv_core::{
-    Conflict, Contender, Cut, Edit, EditId, FileId, FileView, OpId, Piece, Position, Source, split_lines,
-};
+use ogv_core::{Conflict, Contender, Cut, Edit, EditId, FileId, FileView, OpId, Piece, Source, split_lines};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::counting::merged_file::counted;
@@ -18,7 +16,7 @@ use crate::drafting::rewrite::Rewrite;
 use crate::moves::in_decision::{ByText, shown};
 use crate::moves::movers::held;
 use crate::plan::facts::{Facts, Planning, all};
-use crate::text::line::{Line, is_worded};
+use crate::text::line::{Line, is_worded, line_ids};
 use crate::text::sieve::Sieve;
 use crate::{Case, held_again};
 
@@ -28,12 +26,42 @@ pub(crate) struct Elsewhere<'a> {
     /// The earliest held edit that the decision takes.
     first: &'a Source,
     rivals: Vec<&'a Contender>,
+    /// Those of them that reach beyond the held edits' lines, and so may have written over the place of a cut.
+    wider: Vec<EditId>,
     /// Ascending, each with the writer of each of its lines that a keep would take out. One that has left the file has none.
     texts: Vec<(Bytes, Vec<EditId>)>,
     /// Once that has been worked out.
     question: Option<Option<Removals>>,
     /// Its answer.
     removers: Removers,
+}
+
+/// Some edits that an author had seen.
+#[derive(Default)]
+struct Read {
+    edits: FxHashSet<EditId>,
+    last: u64,
+    packs: Cut,
+}
+
+impl Read {
+    fn of<'s>(seen: impl Iterator<Item = &'s Source>) -> Self {
+        let mut read = Self::default();
+        for source in seen {
+            if read.edits.insert(source.edit) {
+                read.last = read.last.max(source.stamp);
+                read.packs.add(source.receipt.position);
+            }
+        }
+        read
+    }
+
+    /// A clock may be slow, so the order of packs counts too.
+    fn may_lack(&self, edit: &Source) -> bool {
+        let at = edit.receipt.position;
+        let is_later = || self.packs.iter().any(|it| it.stream == at.stream && it.number < at.number);
+        (edit.stamp + UNDER_WAY_MS >= self.last || is_later()) && !self.edits.contains(&edit.edit)
+    }
 }
 
 fn edit_in(facts: &Facts, id: EditId) -> Planning<Option<&Edit>> {
@@ -102,14 +130,16 @@ impl<'a> Elsewhere<'a> {
         }
         let texts =
             Vec::from_iter(texts.into_iter().map(|(text, writers)| (Bytes::copy_from_slice(text), writers)));
-        (!texts.is_empty()).then(|| Self {
-            view,
-            first,
-            rivals,
-            texts,
-            question: None,
-            removers: Removers::default(),
-        })
+        // The held author had surely read the lines that its side removes, and has spent the gaps around them.
+        let struck = Vec::from_iter(ours[0].iter().filter(|it| !side.has_this(it)));
+        let ids = FxHashSet::from_iter(struck.iter().filter_map(|it| it.id()));
+        let is_within = |rival: &Contender| matches!(sides(rival), [only] if line_ids(view, &only.base).all(|id| ids.contains(&id)));
+        let wider = rivals.iter().filter(|it| !is_within(it)).map(|it| view.source(it.source).edit).collect();
+        let found = Self { view, first, rivals, wider, texts, question: None, removers: Removers::default() };
+        let read = Read::of(struck.iter().filter_map(|it| Some(it.origin?.0)));
+        let has_others =
+            || found.has_departed() || !found.wider.is_empty() || found.others().any(|it| read.may_lack(it));
+        (!found.texts.is_empty() && has_others()).then_some(found)
     }
 
     fn has_departed(&self) -> bool {
@@ -131,7 +161,7 @@ impl<'a> Elsewhere<'a> {
 
     /// The operations that it needs first.
     pub fn operations(&self) -> impl Iterator<Item = OpId> {
-        self.rivals.iter().map(|it| self.view.source(it.source)).chain([self.first]).map(|it| it.edit.op)
+        self.wider.iter().chain([&self.first.edit]).map(|it| it.op)
     }
 
     pub fn ask(&mut self, facts: &Facts) -> Planning<()> {
@@ -158,16 +188,9 @@ impl<'a> Elsewhere<'a> {
         };
         let seen = BTreeSet::from_iter(read.iter().copied().chain(makers(held)));
         let sources = || self.view.sources.iter();
-        let known = Vec::from_iter(sources().filter(|it| seen.contains(&it.edit)));
-        let last = known.iter().map(|it| it.stamp).max().unwrap_or_default();
-        // A clock may be slow, so the order of packs counts too.
-        let packs = Cut::from_iter(known.iter().map(|it| it.receipt.position));
-        let is_later = |at: Position| packs.iter().any(|it| it.stream == at.stream) && !packs.contains(at);
-        let is_unseen = |it: &Source| {
-            (it.stamp + UNDER_WAY_MS >= last || is_later(it.receipt.position)) && !seen.contains(&it.edit)
-        };
-        // A rival may have written over the place of a cut.
-        let rivals = all(self.rivals.iter().map(|it| edit_in(facts, self.view.source(it.source).edit)))?;
+        let known = Read::of(sources().filter(|it| seen.contains(&it.edit)));
+        let is_unseen = |it: &Source| known.may_lack(it);
+        let rivals = all(self.wider.iter().map(|it| edit_in(facts, *it)))?;
         let mut under = BTreeSet::from_iter(rivals.into_iter().flatten().flat_map(makers));
         under.retain(|it| !seen.contains(it) && *it != self.view.file.0);
         sources().filter(|it| !is_unseen(it)).for_each(|it| _ = under.remove(&it.edit));

@@ -251,13 +251,13 @@ impl Query {
 
     pub async fn removers(&self, token: &Token, sought: &Removals) -> Result<Response> {
         let live = self.views.serving(Shard::of_file(sought.file))?;
-        self.begin_reading(&live, token, false).await?;
-        let found = match live.watch(live.view.removers(sought, Effort::Quick))? {
+        let at = self.begin_reading(&live, token, true).await?.expect("it is exact");
+        let found = match live.watch(live.view.removers(sought, &at, Effort::Quick))? {
             Some(found) => found,
             None => {
                 let _turns = self.turns_for(&live, &Target::File(sought.file), &Wanted::default()).await?;
                 let sought = sought.clone();
-                let found = live.slowly(move |view| view.removers(&sought, Effort::Full)).await?;
+                let found = live.slowly(move |view| view.removers(&sought, &at, Effort::Full)).await?;
                 found.expect("only a quick look gives up")
             }
         };

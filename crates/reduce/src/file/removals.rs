@@ -9,7 +9,7 @@ use core::hash::BuildHasher;
 use core::ops::Range;
 
 use ogv_core::api::{Removals, Remover, Removers, UNDER_WAY_MS};
-use ogv_core::{EditId, OpId, Result, Span};
+use ogv_core::{Cut, EditId, OpId, Result, Span};
 
 use super::FileState;
 use super::reader::Reader;
@@ -75,8 +75,14 @@ fn start_of(author: OpId) -> u16 {
 }
 
 impl FileState<'_> {
-    /// `None` if it `is_quick` and would take long.
-    pub fn removers(&self, sought: &Removals, pages: &dyn Pages, is_quick: bool) -> Result<Option<Removers>> {
+    /// It names no edit outside `cut`. `None` if it `is_quick` and would take long.
+    pub fn removers(
+        &self,
+        sought: &Removals,
+        cut: Option<&Cut>,
+        pages: &dyn Pages,
+        is_quick: bool,
+    ) -> Result<Option<Removers>> {
         let (mut reader, count) =
             (Reader::new(self.content, self.content_archive), self.content.records.count());
         let (first, last_read) = reader.since(&sought.read)?;
@@ -120,6 +126,7 @@ impl FileState<'_> {
                 let remover = reader.record(by)?;
                 if edits.len() < EACH
                     && remover.applied()
+                    && cut.is_none_or(|it| it.contains(remover.header.source.receipt.position))
                     && !sought.read.contains(&remover.id())
                     && !edits.contains(&remover.id())
                     && (kind == Remover::Wide

@@ -60,7 +60,7 @@ pub enum Query {
     Branches { filter: BranchFilter, after: Option<String>, limit: u32 },
     /// The rules that protect paths, oldest first.
     Rules,
-    /// It looks at the file as it is now, whatever the cut.
+    /// It names only edits of the request's own cut, but looks at the file as it is now.
     Removers(Removals),
 }
 

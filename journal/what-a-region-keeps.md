@@ -52,7 +52,7 @@ The former stash, a cache of images with a format of its own, is gone. A file th
 | In the stash | 447 | 139 | 25.8; 43.6 |
 
 So this short history gains nothing: the stash has 59 bytes of retired slots, and the rest is each file's newest and what waits for a commit. Those do not grow with history.
-At 80 million operations we expect about 140 bytes of checkpoints in place of 250. **That is inferred, and was not measured.** A read of a cut that is older than the retired checkpoints replays up to four times as many patches.
+At 80 million operations we expect about 140 bytes of checkpoints in place of 250. **That is inferred, and was not measured.** A read of a cut that is older than the retired checkpoints replays up to four times as many patches, or six for a very busy file.
 
 ## A restart
 

@@ -54,6 +54,13 @@ The former stash, a cache of images with a format of its own, is gone. A file th
 So this short history gains nothing: the stash has 59 bytes of retired slots, and the rest is each file's newest and what waits for a commit. Those do not grow with history.
 At 80 million operations we expect about 140 bytes of checkpoints in place of 250. **That is inferred, and was not measured.** A read of a cut that is older than the retired checkpoints replays up to four times as many patches, or six for a very busy file.
 
+Three local nodes took `peak` at 300 a second on 3,000 files, before and after side by side, once each. The later build had some other changes too.
+
+| | Bytes a landed operation: before; after | Patches reduced |
+|---|---|---|
+| The default cache, 90 s | 1,527; 1,518 | |
+| A cache of 12 MiB, 100 s | 2,212; 2,018 | 1,105,000; 1,076,000 |
+
 ## A restart
 
 After a start, a file is loaded from its newest checkpoint, which may be a hundred links back. We built saving images as files change: after 16 links or a contested patch, but not more often than once in about 70 s at the peak.
@@ -76,7 +83,7 @@ Opening a view of 1.5 million files takes 1.2 s of one core, nearly all for the 
 ## Old packs that are asked for again
 
 Deciders fetch operations of the last seconds. In an overload those have just left the 3 s that a store keeps in memory, and each fetch made a new decoder and unpacked half a run: 7.7% of 24 nodes, which made the delay longer.
-The packs that such a read has unpacked now stay in memory while any is asked for, decoders are kept, and a run is 64 KiB, not 128.
+The packs that such a read has unpacked now stay in memory while any is asked for, decoders are kept, and a run is 64 KiB, not 128. The packs of those local runs were as large as before. What it gains in an overload was not measured.
 
 ## Not done
 

@@ -14,8 +14,10 @@ use parking_lot::Mutex;
 const READ_BYTES: u64 = 512 << 10;
 const READS_PER_STEP: usize = 16;
 
-/// What is left of each file.
-pub struct Ahead(Mutex<Vec<(Arc<dyn File>, Range<u64>)>>);
+/// A file, and what is left of it.
+type Unread = (Arc<dyn File>, Range<u64>);
+
+pub struct Ahead(Mutex<Vec<Unread>>);
 
 impl Ahead {
     /// Of these files in turn, from their ends, and at most `room` bytes in all.

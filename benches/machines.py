@@ -8,6 +8,7 @@ import argparse
 import json
 import time
 from dataclasses import asdict, dataclass
+from itertools import pairwise
 from pathlib import Path
 from statistics import median
 
@@ -83,7 +84,7 @@ def shares(samples: list[Sample]) -> dict[str, float]:
     program, kernel = (
         sum(
             times[side] - before.own.get(pid, (0, 0))[side]
-            for before, after in zip(samples, samples[1:])
+            for before, after in pairwise(samples)
             for pid, times in after.own.items()
         )
         for side in (0, 1)

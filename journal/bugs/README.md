@@ -784,6 +784,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A change from before a loss lands or is refused](key-lands-after-an-undo-during-a-loss.md)
 - [A landed change waits for its rescue](landed-change-waits-for-its-rescue.md)
 - [A late disk spoils no token](late-disk-spoils-no-token.md)
+- [Mounting two late volumes hid what their seats had saved](late-volumes-lose-no-write.md)
 - [A later admin can accept a loss](later-admin-can-accept-a-loss.md)
 - [A later admin can take over a rescue](later-admin-can-take-over-a-rescue.md)
 - [A leaf writes after a loss is accepted](leaf-writes-after-accept-loss.md)
@@ -1027,6 +1028,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A test leaves nothing running, and ends at its limit](test-under-timeout-leaves-nothing-running.md)
 - [Of two regions, only one writes in a cut](two-global-regions-displace-nothing-in-a-cut.md)
 - [Two senders both hear that a change has landed](two-senders-both-hear-landed.md)
+- [A lost disk's pack that a peer had not synced yet](unsynced-packs-of-a-lost-disk.md)
 - [An upgrade voids no old change](upgrade-voids-no-old-change.md)
 - [A list entry that a node has kept outlives its voided change](voided-change-leaves-no-kept-list-entry.md)
 - [A change that loses at a heal leaves no list entry](voided-change-leaves-no-list-entry.md)

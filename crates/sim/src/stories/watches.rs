@@ -113,6 +113,33 @@ fn a_watcher_asks_one_node_and_is_told_without_a_look_at_the_past() {
 }
 
 #[test]
+fn an_author_who_decides_its_held_edit_at_once_hears_of_both_in_one_answer() {
+    let mut scene = Scene::new();
+    let (client, polls) = (scene.watcher.clone(), |scene: &Scene| scene.calls("notices").iter().sum::<u64>());
+    // The watch says with its next call that this client lands edits.
+    let first = client.clone();
+    scene.world.wait(0, async move { Ok(first.land(creating("first"), "").await?) });
+    assert!(scene.hears_of_new_edits(1000));
+    scene.world.run_for(2000);
+    let before = polls(&scene);
+    let op = scene.world.wait(0, async move {
+        client.land(creating("file"), "").await?;
+        let (view, mut last) = (client.read_path("file").await?, None);
+        for text in ["first\n", "second\n"] {
+            let mut draft = Draft::new();
+            draft.write(&view, text)?;
+            last = Some(client.land(draft, "").await?);
+        }
+        let held = last.expect("two have landed");
+        client.choose(&held.met[0].seen, ogv_client::Choice::Drop, "").await?;
+        Ok(held.op)
+    });
+    assert!(scene.hears(&[op].into(), 1000));
+    scene.world.run_for(2000);
+    assert_eq!(polls(&scene) - before, 1);
+}
+
+#[test]
 fn in_a_large_region_a_watcher_asks_a_hub_and_hears_all_while_that_is_away() {
     let mut scene = Scene::on(36);
     scene.watch();

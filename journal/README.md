@@ -112,6 +112,8 @@ These replace what the pages below say on the same subjects.
 | [Driving a claim](driving-a-claim.md) | Landing a whole change in two calls |
 | [A line is the edit that first wrote it](a-line-and-its-writer.md) | What makes two lines the same line |
 | [Counting a decision's lines](counting-a-decisions-lines.md) | Why a keep is refused and not mended, and how seldom |
+| [Who has cut a line](who-cut-a-line.md) | Why the node is asked, what that costs, and what it cannot tell |
+| [Planning from facts](planning-from-facts.md) | Decisions and undos with no reads of their own, and what random stories then found |
 | [Bringing a line back only once](reviving-lines.md) | Why two decisions cannot both restore one line |
 | [Deciding only what was seen](deciding-what-was-seen.md) | How `decide` knows what its user was shown |
 | [A merged file that undoes unseen work](merged-files.md) | When a merged file is refused |

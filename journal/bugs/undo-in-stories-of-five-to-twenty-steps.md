@@ -112,7 +112,7 @@ Seed 95117 needs no list. Only the first undo of a decision copies what that set
 | Look at every copy, once all files are planned | Chosen. All 108 pass, with the three fixes below. |
 
 An edit needs nothing if one of its copies stays held, is held anew, or has a decision that stands. Otherwise the undo is planned again and spares a copy, or makes one if none is left.
-This is in `crates/repo/src/undoing/reopened.rs`. Only the undo of an undo pays for the reads, and only if a decision in its files stays undone.
+This is in `crates/edit/src/plan/reopened.rs`. Only the undo of an undo pays for the reads, and only if a decision in its files stays undone.
 
 | The stories also showed | Cause | Fix |
 |---|---|---|

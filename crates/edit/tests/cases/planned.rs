@@ -437,7 +437,10 @@ fn play(seed: u64) -> Result<Counts, String> {
         let outcome = match dice.gen_range(0..10) {
             0..4 if is_open => world.decide(who, dice),
             4..6 if step > 1 => world.undo(who, dice),
-            _ => Ok(world.edit(who, dice)),
+            _ => {
+                world.edit(who, dice);
+                Ok(())
+            }
         };
         outcome.map_err(|why| format!("{why}, in story {seed}\n{}", world.story.join("\n")))?;
     }

@@ -27,6 +27,7 @@ kept up to date, so their figures belong to the commits that they name, and a la
 | [Upgrading one region at a time](upgrading-by-regions.md) | Why not a switch of all nodes at once, which calls are frozen, and what was left out |
 | [Applying in lanes, and decoding once](applying-in-lanes.md) | The serial limit of a view, and why it still keeps its own text |
 | [From a client's frame to a saved pack](the-nodes-plain-path.md) | Signatures, a lone edit's short way, the tick, and why threads do not work in rounds |
+| [A ledger of the nodes, and the costs that grow with delay](a-ledger-of-the-nodes.md) | Why no stage holds the gap, calls that branch out, and why a change displaces no edit |
 | [The client's short way](the-clients-short-way.md) | A plain edit without copies or hedges, faster diffs, and why that gains so little |
 | [What a process has already](what-a-process-has-already.md) | The client's ledger, pictures that its agents share, and why its time hardly falls |
 | [Backing up only what is new](backing-up-what-is-new.md) | How a base's cut is found without reading it, and what makes a chain |

@@ -1,5 +1,5 @@
 //! The allocator of every binary that uses this crate, and its settings.
-//! `journal/serving-a-request.md` has what each gains.
+//! `journal/serving-a-request.md` and `journal/a-ledger-of-the-nodes.md` have what each gains.
 
 #![allow(unsafe_code)]
 
@@ -9,7 +9,8 @@ use rustix::thread::{disable_transparent_huge_pages, transparent_huge_pages_are_
 use tikv_jemallocator::Jemalloc;
 
 /// Giving memory back breaks up its huge page, so that is done slowly. Threads share few arenas, so that one reuses what
-/// another has freed meanwhile. The variable `_RJEM_MALLOC_CONF` overrides these.
+/// another has freed meanwhile. Large slabs, and threads that keep their blocks for longer, save 1% of the time for 25 MiB.
+/// The variable `_RJEM_MALLOC_CONF` overrides these.
 // SAFETY: jemalloc reads this symbol as a pointer to a C string, which it is.
 #[unsafe(export_name = "_rjem_malloc_conf")]
 static SETTINGS: &[u8; 150] =

@@ -54,6 +54,7 @@ One decision in nine is refused there. Of the 32, 18 double a line and 14 lose o
 | 2046 | A side that later edits have widened shows a line twice, among equal edits | As before |
 
 4034 is such a refusal too, and 3018 swaps two `}`. We did not read those two.
+Of seeds 5000 to 5029, three now fail where five did, and each is a refusal. One is new: in 5021 a line was removed, and came back by a merge by hand.
 
 ## A wrong guess
 

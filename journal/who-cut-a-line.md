@@ -31,6 +31,7 @@ Two unoptimised builds ran `peak` side by side on six nodes, once, for 20 s, wit
 - **That the node may name any edit that it has.** It named some that were newer than the decider's cut. On 24 machines, 2,865 of 600,000 decisions then failed, as the node that was asked for that operation did not have it yet. It now names only those of the conflict's cut.
 - **That a cut within the contested stretch shows in the kept side's base.** A side is widened over later edits as they were made, so the cut has already happened in it. A rival that reaches beyond the held edit's lines may hide a cut, and its operation is read to tell.
 - **That the held edit's operation is always at hand.** It is not if the conflict was read without messages, and the budget of twelve nodes went over. The lines that a side removes show enough of what its author had read.
+- **That a line which is gone now has been cut.** It may be the very line that the keep takes out, removed once and brought back. Four of 30 seeds of the account of every line were refused for that. A line by the writer in question no longer counts.
 - **That stamps show what an author had not seen.** With a clock two seconds slow, the cut passed for older than the read. The order of packs counts too now.
 
 ## A twin that came back

@@ -208,6 +208,7 @@ impl<'a> Elsewhere<'a> {
             file: self.view.file,
             read,
             signed: facts.operation(original.op)?.op.stamp,
+            writers: Vec::from_iter(BTreeSet::from_iter(self.texts.iter().flat_map(|it| &it.1).copied())),
             authors: self.rivals.iter().map(|it| self.view.source(it.source).author).collect(),
             texts: self.texts.iter().map(|(text, going)| (text.clone(), kind(text, going.len()))).collect(),
         }))

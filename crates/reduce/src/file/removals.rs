@@ -9,7 +9,7 @@ use core::hash::BuildHasher;
 use core::ops::Range;
 
 use ogv_core::api::{Removals, Remover, Removers, UNDER_WAY_MS};
-use ogv_core::{Cut, EditId, OpId, Result, Span};
+use ogv_core::{Cut, EditId, OpId, Result, Source, Span};
 
 use super::FileState;
 use super::reader::Reader;
@@ -131,8 +131,9 @@ impl FileState<'_> {
                     && !edits.contains(&remover.id())
                     && (kind == Remover::Wide
                         || origin.0 <= last_read
-                        || reader.written_at(origin)? <= sought.signed)
+                        || reader.writer(origin)?.stamp <= sought.signed)
                     && !reader.stands(origin)
+                    && (kind == Remover::Wide || !sought.writers.contains(&reader.writer(origin)?.edit))
                 {
                     edits.push(remover.id());
                 }
@@ -192,10 +193,10 @@ impl Reader<'_> {
         runs.any(|it| it.edit == edit && (it.start..it.start + it.count).contains(&number))
     }
 
-    /// The stamp of a line's first writer.
-    fn written_at(&mut self, (edit, number): (Ref, u32)) -> Result<u64> {
+    /// Who first wrote a line.
+    fn writer(&mut self, (edit, number): (Ref, u32)) -> Result<Source> {
         let header = self.header(edit)?;
         let credit = header.writers(number..number + 1).next().and_then(|it| it.0);
-        Ok(credit.map(|it| it.source()).as_ref().unwrap_or(&header.source).stamp)
+        Ok(credit.map_or_else(|| header.source.clone(), |it| it.source()))
     }
 }

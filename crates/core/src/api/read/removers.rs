@@ -16,6 +16,8 @@ pub struct Removals {
     pub read: Vec<EditId>,
     /// The held edit's stamp. Its author cannot have read a line that was written later.
     pub signed: u64,
+    /// Their lines do not count. One that has been removed and brought back has not moved.
+    pub writers: Vec<EditId>,
     /// For [`Remover::Telling`].
     pub authors: Vec<OpId>,
     /// Lines without their endings, each with the edits that count for it.

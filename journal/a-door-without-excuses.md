@@ -21,7 +21,7 @@
 | A flood is measured against the widest recent window, and 2 s | After the quick drop, 2,000 writes that had been let in stood in the line for 7 s, and grew stale |
 | A client waits in another region's line for 0.5 s at a time | A region without a line landed a third of what it offered. We infer that its clients had left on false alarms, and stood in the others' lines. |
 
-They were not measured apart. The last two, and the rule of half, came after all the runs below.
+They were not measured apart. The last two, and the rule of half, are only in the release build's runs, which come last.
 
 ## A burst on one machine
 
@@ -57,3 +57,23 @@ A node that shared its cores with busy loops did not set its region's rate with 
 
 After 30 s apart at 5,000 a second, nine nodes had 12,000 to 17,000 conflicts to decide. With the old door the rate fell to 3,600 for over 30 s, with about 20 cores busy. On two cores a node, with the new, it fell to about 2,800, and the home region's to 400.
 The stores had caught up within 3 s, so the feed is not the cause. Watchers' catching up took 10 to 29% of the nodes' time, and deciding 30 to 48% of the load's. The backlog was not gone in either run.
+
+## The release build
+
+These are of `8b269515`, which has much other work too, on 32 cores. No answer was wrong.
+
+`benches/collapse.py` on 50,000 files, where 14,000 held and 15,400 did not, ran once. **86% of the capacity landed in the burst, so the aim of 90% is missed.** 9.6% were held, against 9.8%, and the steady load was back in 3 s.
+`fleet` was not run on this build. Earlier versions landed 88 and 91% of an assumed capacity of 7,500, and the old door 100%.
+
+Then `peak` for a minute, on 50 files for each operation a second, in turns with `5521866d`. Every run ended with equal digests.
+
+| Build | Offered | Landed | p99 | Nodes' µs | Load's µs | kB sent | Bytes of disk | Stolen by the host |
+|---|---|---|---|---|---|---|---|---|
+| Old | 15,000 | 11,906 | 17.8 s | 1,210 | 579 | 22.0 | 1,415 | 4.8% |
+| New | 15,000 | 14,982 | 266 ms | 943 | 442 | 17.2 | 1,466 | 0.5% |
+| New | 20,000 | 18,066 | 11.2 s | 911 | 438 | 17.4 | 1,438 | 0.5% |
+| Old | 15,000 | 14,083 | 6.9 s | 1,103 | 548 | 22.5 | 1,447 | 2.4% |
+| New | 15,000 | 14,496 | 3.7 s | 957 | 465 | 17.4 | 1,465 | 3.2% |
+
+So 15,000 held in one run of two, and in neither of the old build's. Each run at that rate that failed had lost time to the host, and an overload raises the costs, so the builds are not fairly compared. 20,000 kept its pace for about 25 s.
+The load's clients share a process, and now its images of files, which accounts for part of the fall in bytes.

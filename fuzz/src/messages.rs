@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ogv_core::api::*;
-use ogv_core::{Purpose, RepoPath, Shard, ShardSet, Token, Wanted, WantedConflicts, codec};
+use ogv_core::{Purpose, Release, RepoPath, Shard, ShardSet, Token, Wanted, WantedConflicts, codec};
 use ogv_net::{Network, Rpc};
 use tokio::time::sleep;
 
@@ -205,7 +205,8 @@ pub fn peer_calls() -> Vec<Vec<u8>> {
         for seed in spelt_out(&token) {
             let answer = as_a_peer(&cluster, &seed).await;
             if let Ok(Err(error)) = codec::decode::<ogv_core::Result<()>>(&answer) {
-                assert_ne!(error.code, ogv_core::Code::Malformed, "this is no longer a call: {seed:?}");
+                let is_unread = error.code == ogv_core::Code::Malformed || error.message.contains("release");
+                assert!(!is_unread, "this is no longer a call: {seed:?}");
             }
             seeds.push(seed);
         }
@@ -213,20 +214,20 @@ pub fn peer_calls() -> Vec<Vec<u8>> {
     })
 }
 
-/// Each starts with its sender, its receiver and its number in `PeerCall`.
+/// Each starts with its sender, its receiver, its release and its number in `PeerCall`. The pact has the release 0.
 fn spelt_out(token: &Token) -> Vec<Vec<u8>> {
     let (op, at) = (OPS[9].id, token.packs.iter().next().unwrap());
-    let answer =
-        |call| (1u16, 0u16, 1u8, ADMIN.public(), Request { token: token.clone(), exact: false, call }, 1u8);
+    let head = |number: u8| (1u16, 0u16, Release::BUILT, number);
+    let answer = |call| (head(0), ADMIN.public(), Request { token: token.clone(), exact: false, call }, 1u8);
     let others = [
-        codec::encode(&([1u8, 0, 2], vec![op], token, true)),
-        codec::encode(&([1u8, 0, 3], op, op, token)),
+        codec::encode(&(head(1), vec![op], token, true)),
+        codec::encode(&(head(2), op, op, token)),
         // A range that runs backwards once ended the process.
-        codec::encode(&([1u8, 0, 3], op, ogv_core::OpId::default(), token)),
-        codec::encode(&([1u8, 0, 4], vec![(op, at)])),
-        codec::encode(&([1u8, 0, 5], vec![(op, at)])),
-        codec::encode(&([1u8, 0, 6], vec![sample::file()], token)),
-        codec::encode(&([1u8, 0, 0], codec::encode(&([1u8, 0], at, 1000u32)))),
+        codec::encode(&(head(2), op, ogv_core::OpId::default(), token)),
+        codec::encode(&(head(3), vec![(op, at)])),
+        codec::encode(&(head(4), vec![(op, at)])),
+        codec::encode(&(head(5), vec![sample::file()], token)),
+        codec::encode(&([1u8, 0, 0, 0], codec::encode(&(0u8, at, 1000u32)))),
     ];
     calls(token).into_iter().map(|call| codec::encode(&answer(call))).chain(others).collect()
 }

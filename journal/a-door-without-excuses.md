@@ -63,7 +63,7 @@ The stores had caught up within 3 s, so the feed is not the cause. Watchers' cat
 These are of `8b269515`, which has much other work too, on 32 cores. No answer was wrong.
 
 `benches/collapse.py` on 50,000 files, where 14,000 held and 15,400 did not, ran once. **86% of the capacity landed in the burst, so the aim of 90% is missed.** 9.6% were held, against 9.8%, and the steady load was back in 3 s.
-`fleet` was not run on this build. Earlier versions landed 88 and 91% of an assumed capacity of 7,500, and the old door 100%.
+With `fleet`, earlier versions landed 88 and 91% of an assumed capacity of 7,500, and the old door 100%. [The final one](#where-it-is-worse) lands less.
 
 Then `peak` for a minute, on 50 files for each operation a second, in turns with `5521866d`. Every run ended with equal digests.
 
@@ -77,3 +77,29 @@ Then `peak` for a minute, on 50 files for each operation a second, in turns with
 
 So 15,000 held in one run of two, and in neither of the old build's. Each run at that rate that failed had lost time to the host, and an overload raises the costs, so the builds are not fairly compared. 20,000 kept its pace for about 25 s.
 The load's clients share a process, and now its images of files, which accounts for part of the fall in bytes.
+
+## Where it is worse
+
+These are of the release builds of `5521866d` and `d8291334`, which differ in much besides the door. Each ran three times, in turns, on 32 idle cores. The script is `benches/doors.py` in `d2cd8a3f`. No answer was wrong.
+
+| `fleet`, three times an assumed capacity of 7,500 | Old | New |
+|---|---|---|
+| Landed in the burst | 91, 90, 97% | **79, 86, 69%** |
+| Held | 10.1, 10.5, 10.9% | 10.3, 11.1, 9.9% |
+| The steady load was back after | 5, 5, 3 s | 6, 4, 8 s |
+| Stolen by the host | 1.2, 1.2, 0.3% | 1.1, 0.1, 2.3% |
+
+**The new build lands less in every run, and we have not found why.** Its rate also swings more, as from 9,600 to 4,600 within two seconds. We suspect the window's quick drop, and the decisions that no longer rest.
+
+Then three nodes had two cores each, under `peak`. After 8 s came a fault that lasted for 24.
+
+| Share of the load that landed | The nodes were busy before | Old | New |
+|---|---|---|---|
+| Every sync takes 100 ms, at 4,500 a second | 53 to 87% | 62, 61, 57% | 65, 67, 63% |
+| The same at 6,000, which neither build held before the fault | 72 to 96% | 39, 44, 38% | 47, 48, 44% |
+| Two nodes are stopped for 70% of the time, at 2,000 | 30 to 44% | 99, 99, 100% | 100, 99, 99% |
+
+**Neither door keeps a busy cluster's rate on slow disks.** The p99 passed 9 s, with a quarter of the cores idle. The new one's rate swings between about 1,000 and 4,500. What would land with no door was not measured.
+
+**Two guarantees of the old unit tests are gone.** Slow landings on full cores now always shrink the window. And in a cluster of three nodes, two that are overloaded keep each other's clients again, since each finds half of the others overloaded.
+The last row does not try that: the new build had no window at the end of any run.

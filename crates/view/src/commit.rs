@@ -8,7 +8,7 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
 use crate::branches::Branches;
-use crate::chain::Chains;
+use crate::chain::{Chains, TrackId};
 use crate::conflicts::{Conflicts, Index, Notices};
 use crate::content::Contents;
 use crate::digest::{self, Digests, Running};
@@ -50,8 +50,11 @@ impl View {
         let (saved, rows, storage) = (saved.unwrap_or_default(), storage.rows.clone(), Arc::new(storage));
         let shards = Arc::new(Shards::new(saved.shards.unwrap_or(shards), saved.moves));
         let timeline = Arc::new(Timeline::new(storage.clone(), cluster, saved.head));
-        let chains = Arc::new(Chains::new(storage.clone(), receipts, checkpoint_patches, cache_bytes));
         let files = Arc::new(Files::load(storage.clone(), shards.clone(), saved.files, timeline.tick())?);
+        let table = files.clone();
+        let newest_head = move |id: TrackId| table.get(id.ix).chain(id.kind).head;
+        let chains =
+            Arc::new(Chains::new(storage.clone(), newest_head, receipts, checkpoint_patches, cache_bytes));
         let operations = Operations::new(
             storage.clone(),
             timeline.clone(),

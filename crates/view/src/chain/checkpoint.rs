@@ -144,7 +144,7 @@ impl Chains {
     }
 
     /// What `head` has saved, or else the newest checkpoint before it that is not gone. With `is_track`, only a track will do.
-    pub(super) fn saved(&self, id: TrackId, chain: &Chain, mut head: Head, is_track: bool) -> Result<Saved> {
+    pub(super) fn saved(&self, id: TrackId, mut head: Head, is_track: bool) -> Result<Saved> {
         loop {
             if is_track && !head.is_track {
                 head = self.head(id, head.previous_track)?;
@@ -159,7 +159,9 @@ impl Chains {
             if let Some(state) = state {
                 return Ok(Saved { head, state });
             }
-            if [chain.head, self.head(id, chain.head)?.track()].contains(&head.offset) {
+            // A slow reader's own copy of the chain may end with one that has since been replaced.
+            let newest = self.head(id, (self.newest_head)(id))?;
+            if [newest.offset, newest.track()].contains(&head.offset) {
                 fail!(Corrupt, "a checkpoint in the view's stash is damaged");
             }
             head = self.head(id, head.previous)?;

@@ -50,7 +50,9 @@ impl Chains {
             return Ok(None);
         }
         links.reverse();
-        let begun = self.begin_image(id, &self.saved(id, chain, head, false)?, links)?;
+        let saved = self.saved(id, head, false)?;
+        links.splice(..0, self.links_between(id, saved.head.through, head.through, None)?);
+        let begun = self.begin_image(id, &saved, links)?;
         begun.imaged.makers.iter().for_each(|&(offset, op)| self.recent.note(id, &[op], offset));
         Ok(Some(begun))
     }
@@ -123,7 +125,7 @@ impl Chains {
     pub fn image_at(&self, id: TrackId, chain: &Chain, snapshot: &Snapshot) -> Result<Option<Image>> {
         let (head, tail) = self.head_at(id, chain, snapshot)?;
         let suits = |head: &Head| !head.is_track || head.offset == 0;
-        let saved = suits(&head).then(|| self.saved(id, chain, head, false)).transpose()?;
+        let saved = suits(&head).then(|| self.saved(id, head, false)).transpose()?;
         let Some(saved) = saved.filter(|it| suits(&it.head)) else { return Ok(None) };
         let links = self.links_between(id, saved.head.through, tail, Some(snapshot))?;
         let Begun { mut imaged, links, .. } = self.begin_image(id, &saved, links)?;

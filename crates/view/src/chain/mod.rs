@@ -61,6 +61,8 @@ impl TrackId {
 
 pub struct Chains {
     storage: Arc<Storage>,
+    /// Gives a track's [`Chain::head`] as it is now.
+    newest_head: Box<dyn Fn(TrackId) -> u64 + Send + Sync>,
     receipts: ReceiptKey,
     /// The fewest patches between two checkpoints of a track.
     checkpoint_patches: u32,
@@ -76,6 +78,7 @@ pub struct Chains {
 impl Chains {
     pub fn new(
         storage: Arc<Storage>,
+        newest_head: impl Fn(TrackId) -> u64 + Send + Sync + 'static,
         receipts: ReceiptKey,
         checkpoint_patches: u32,
         cache_bytes: u64,
@@ -85,6 +88,7 @@ impl Chains {
         let recent = RecentOperations::new(&receipts, cache_bytes / RECENT_SHARE);
         Self {
             storage,
+            newest_head: Box::new(newest_head),
             receipts,
             checkpoint_patches,
             fresh,

@@ -72,8 +72,7 @@ impl Chains {
 
     /// The track with the links of `chain` up to the one at `tail`.
     pub fn reduce(&self, id: TrackId, chain: &Chain, tail: u64) -> Result<Reduced> {
-        let mut reduced =
-            self.restore(id, &self.saved(id, chain, self.head_by(id, chain, tail, true)?, true)?)?;
+        let mut reduced = self.restore(id, &self.saved(id, self.head_by(id, chain, tail, true)?, true)?)?;
         self.advance(&mut reduced, tail, &mut None)?;
         Ok(reduced)
     }
@@ -140,7 +139,7 @@ impl Chains {
     /// up to the oldest checkpoint beyond it.
     pub fn reduce_at(&self, id: TrackId, chain: &Chain, snapshot: &Snapshot) -> Result<Reduced> {
         let (head, tail) = self.head_at(id, chain, snapshot)?;
-        let mut reduced = self.restore(id, &self.saved(id, chain, head, true)?)?;
+        let mut reduced = self.restore(id, &self.saved(id, head, true)?)?;
         let links = self.links_between(id, reduced.progress.through, tail, Some(snapshot))?;
         self.add(&mut reduced, &links, None, None, &mut None)?;
         Ok(reduced)

@@ -33,7 +33,7 @@ fn count(cut: &Cut) -> usize {
     cut.iter().map(|last| last.number as usize).sum()
 }
 
-fn check_now(view: &View, crowd: &Crowd, file: usize) {
+pub fn check_now(view: &View, crowd: &Crowd, file: usize) {
     let target = Target::File(crowd.busy[file]);
     let (snapshot, read) = view.read(&target, &Gist::wanted(), None, Effort::Full).unwrap().unwrap();
     let count = count(&snapshot.cut);
@@ -43,7 +43,7 @@ fn check_now(view: &View, crowd: &Crowd, file: usize) {
 }
 
 /// At a pack that is mostly a recent one.
-fn check_past(view: &View, crowd: &Crowd, file: usize, random: &mut StdRng) {
+pub fn check_past(view: &View, crowd: &Crowd, file: usize, random: &mut StdRng) {
     let (count, reach) = (count(&view.cut()), *[8, 8, usize::MAX].choose(random).unwrap());
     let pack = random.gen_range(count.saturating_sub(reach)..count);
     let token = Token { cluster: ClusterId(1), packs: Cut::from_iter([crowd.world.packs[pack].position]) };

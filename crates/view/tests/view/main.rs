@@ -7,6 +7,7 @@ mod crowd;
 mod effort;
 mod indexes;
 mod moves;
+mod overtaken;
 mod past;
 mod rivals;
 mod world;

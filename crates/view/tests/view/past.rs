@@ -132,3 +132,36 @@ fn a_digest_is_the_plain_replay_while_others_hash_ahead_and_settle() {
         });
     }
 }
+
+/// Outlines are kept with their conflicts, and versions of a track share them.
+#[test]
+fn kept_outlines_and_resting_names_are_the_models_at_every_cut() {
+    for seed in 0..crate::seeds(6) {
+        println!("seed {seed}");
+        let random = &mut StdRng::seed_from_u64(seed);
+        let world = match seed % 2 {
+            0 => World::new(random, 160),
+            _ => crate::crowd::Crowd::new(random, 160, 700, 0).world,
+        };
+        let view = open(&MemoryDisk::new(seed), &world);
+        for count in 1..=world.packs.len() {
+            feed(&view, &world, count);
+            if random.r#gen() {
+                view.materialise(ALL).unwrap();
+            }
+            let now = token_of(world.packs[..count].iter().collect());
+            for (token, cut) in [lately(random, &world, count), now] {
+                let (model, snapshot) = (world.repository(&cut), view.at(&token).unwrap());
+                for (file, _) in model.list(&RepoPath::default()) {
+                    let pack = world.packs[..count].iter().rev().take(8).choose(random).unwrap();
+                    let (target, fates) = (Target::File(file), pack.ops.iter().map(|it| it.id).collect());
+                    let wanted = Wanted { lines: None, conflicts: WantedConflicts::Outline, fates };
+                    let (_, read) =
+                        view.read(&target, &wanted, Some(&snapshot), Effort::Full).unwrap().unwrap();
+                    assert!(read.sources.iter().all(|it| cut.contains(it.receipt.position)));
+                    assert_eq!(comparable(&read), comparable(&model.read(&target, &wanted).unwrap()));
+                }
+            }
+        }
+    }
+}

@@ -256,7 +256,7 @@ impl View {
     }
 
     /// How a file differs between `since` and `snapshot`, if it may, and is within `scope` at either.
-    pub(crate) fn change_of(
+    fn change_of(
         &self,
         ix: FileIx,
         since: &Snapshot,

@@ -3,8 +3,8 @@
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::api::{Changed, ConflictFilter, Hindrance, SetFacts, Verdict};
-use ogv_core::{Age, Basis, Cut, FileId, OpId, RepoPath, Result, Shard, ShardSet, Token, TrackKind};
+use ogv_core::api::{ConflictFilter, Hindrance, SetFacts, Verdict};
+use ogv_core::{Age, Basis, Cut, FileId, OpId, RepoPath, Result, Role, Shard, ShardSet, Token, TrackKind};
 use ogv_reduce::{Obstacle, Paths as _, claims_clash, path_obstacles};
 
 use crate::content::{Effort, Seen};
@@ -80,10 +80,9 @@ impl View {
         let mut trial =
             Trial { view: self, claim, set, shards, snapshot, age, rivals, may_have_more, obstacles };
         let since = since.map(|cut| self.at(&Token { cluster: snapshot.token.cluster, packs: cut.clone() }));
-        let news = since.map(|since| trial.news(&since?)).transpose()?;
-        let only = news.as_ref().map(|news| BTreeSet::from_iter(news.iter().map(|it| it.file)));
+        let (only, has_new_names) = since.map(|since| trial.news(&since?)).transpose()?.unzip();
         let Some(changed) = trial.try_files(only, effort)? else { return Ok(None) };
-        if news.is_none_or(|news| news.iter().any(|it| it.before != it.after)) {
+        if has_new_names != Some(false) {
             trial.try_paths(&changed)?;
         }
         if let (Some(change), Some(_)) = (trial.set.change, &trial.set.read) {
@@ -165,15 +164,39 @@ impl Trial<'_> {
         self.shards.contains(Shard::of_file(self.view.files.get(ix).id))
     }
 
-    /// What has changed after `since` and can bear on the claim: its own files, and those that contend for a path.
+    /// Those of the claim's files that must be tried again after `since`, and whether its paths must.
     /// The rest of the repository is not looked at, as that would make a late trial later still.
-    fn news(&self, since: &Snapshot) -> Result<Vec<Changed>> {
-        let (view, tick) = (self.view, since.lower.min(self.snapshot.lower));
-        let own = self.set.members.iter().map(|member| member.ix);
-        let linked = own.filter(|&ix| view.files.get(ix).tick() > tick);
-        let files = BTreeSet::from_iter(linked.chain(view.namespace.paths.stirred_after(tick)));
-        let change = |ix| view.change_of(ix, since, &RepoPath::default(), self.snapshot).transpose();
-        files.into_iter().filter_map(change).collect()
+    fn news(&self, since: &Snapshot) -> Result<(BTreeSet<FileIx>, bool)> {
+        let (paths, tick) = (&self.view.namespace.paths, since.lower.min(self.snapshot.lower));
+        let own = BTreeSet::from_iter(self.set.members.iter().map(|member| member.ix));
+        let stirred = BTreeSet::from_iter(paths.stirred_after(tick));
+        let (mut files, mut has_new_names) = (BTreeSet::new(), false);
+        let mut around = Vec::from_iter(paths.sites().notes());
+        own.iter().for_each(|&ix| around.extend(paths.sites().files_beneath(ix)));
+        for &ix in around.iter().chain(&stirred) {
+            has_new_names = has_new_names || self.has_moved_on(ix, TrackKind::Name, since)?;
+        }
+        for ix in own {
+            let is_named = self.has_moved_on(ix, TrackKind::Name, since)?;
+            has_new_names |= is_named;
+            if is_named
+                || has_new_names && stirred.contains(&ix)
+                || self.has_moved_on(ix, TrackKind::Content, since)?
+            {
+                files.insert(ix);
+            }
+        }
+        Ok((files, has_new_names))
+    }
+
+    /// Whether a track has gained more than pending claims. What changes no line and no path may still be in the way.
+    fn has_moved_on(&self, ix: FileIx, kind: TrackKind, since: &Snapshot) -> Result<bool> {
+        for patch in self.view.patches_between(ix, kind, since, self.snapshot) {
+            if matches!(patch?.role, Role::Edits | Role::Step(..) | Role::Hold(_)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn hinder(&mut self, file: FileId, hindrance: Hindrance) {
@@ -194,10 +217,10 @@ impl Trial<'_> {
     /// Tries each file by itself, and gives those that the claim gives lines or a name.
     fn try_files(
         &mut self,
-        only: Option<BTreeSet<FileId>>,
+        only: Option<BTreeSet<FileIx>>,
         effort: Effort,
     ) -> Result<Option<BTreeSet<FileIx>>> {
-        let is_among = |ix| only.as_ref().is_none_or(|only| only.contains(&self.view.files.get(ix).id));
+        let is_among = |ix| only.as_ref().is_none_or(|only| only.contains(&ix));
         let files = BTreeSet::from_iter(
             self.set.members.iter().map(|member| member.ix).filter(|&ix| is_among(ix) && self.is_asked(ix)),
         );

@@ -6,6 +6,7 @@ mod closing;
 mod crowd;
 mod effort;
 mod indexes;
+mod late;
 mod moves;
 mod overtaken;
 mod past;

@@ -225,3 +225,18 @@ fn a_second_trial_finds_what_has_come_in_the_way_and_reads_no_other_file() {
         assert_eq!(again(&scene, attempt, &since).0, whole);
     }
 }
+
+#[test]
+fn a_second_trial_of_a_move_finds_a_file_that_has_been_created_in_its_directory() {
+    let mut scene = Scene::new();
+    let [_, moving] = scene.attempt(Edit::note("old".into(), "new".into()), None);
+    let since = Cut::clone(&scene.view.cut());
+    let entry = Entry { path: RepoPath::new("old/file"), mode: Mode::File };
+    let [_, creating] = scene.attempt(scene.edit(|draft| draft.create(entry, "a\n").unwrap()), None);
+    scene.end(&creating, Step::Publish);
+    let now = scene.view.now().unwrap();
+    let again = scene.view.trial(moving.id, ShardSet::ALL, Some(&since), &now, Effort::Full);
+    let whole = scene.trial(&moving, &now).obstacles;
+    assert!(matches!(whole[..], [(_, Hindrance::LeftBehind(_))]), "{whole:?}");
+    assert_eq!(again.unwrap().unwrap().obstacles, whole);
+}

@@ -73,6 +73,9 @@ pub enum Pact {
     Taking(OpId, Duration),
     /// It means to refuse these for good, as their grants have expired.
     Refusing(Vec<OpId>),
+
+    /// Whether it has its turn to save imported commits. For some minutes it begins no other turn without asking this node the same.
+    Extends,
 }
 
 /// Every type that a call is answered with. Only its content travels, as the caller knows which to expect.

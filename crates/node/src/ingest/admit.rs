@@ -9,6 +9,7 @@ mod catalog;
 mod changes;
 mod edits;
 mod entering;
+mod extending;
 mod imports;
 mod lineage;
 mod repeats;
@@ -20,7 +21,6 @@ use std::sync::Arc;
 use ogv_core::api::{IfStale, Response, Saving, Submission};
 use ogv_core::{Body, Code, Cut, OpId, Operation, Placement, PublicKey, Result, Signed, Token, fail, limits};
 use ogv_net::Need;
-use tokio::sync::Mutex;
 
 pub use self::batch::Admission;
 use self::batch::{Batch, Decoded};
@@ -93,7 +93,7 @@ impl Admission {
             receipts: query.receipts,
             tagging: Default::default(),
             under_way: Default::default(),
-            extending: Mutex::default(),
+            extending: Default::default(),
             checker: Checker { signer, query: query.clone(), feeds: feeds.clone(), claims: claims.clone() },
             claims,
             packer,

@@ -52,6 +52,8 @@ impl Service {
             }
             Pact::Taking(op, expired) => Answer::Whether(intents.note_taking(op, expired)),
             Pact::Refusing(ops) => Answer::Operations(intents.note_refusals(ops)),
+
+            Pact::Extends => Answer::Whether(self.admission.extending.answer(from)),
         })
     }
 }

@@ -128,6 +128,7 @@ impl Samples {
             Pact::Silences(300, vec![op(1)]),
             Pact::Taking(op(1), TIME),
             Pact::Refusing(vec![op(1)]),
+            Pact::Extends,
         ]) {
             let bytes = PeerCall::from(call).encode(NodeId(1), NodeId(300), Release(12));
             let (from, to, call) = PeerCall::decode(&bytes, Release(14)).unwrap();

@@ -8,7 +8,7 @@ use ogv_core::api::{Driving, IfStale, ImportTerms, Saved, Saving};
 use ogv_core::periods::FRESH_CHECK;
 use ogv_core::{Body, Cut, NodeId, OpId, Position, PublicKey, ReceiptKey, Result, Signed, Token};
 use ogv_view::Guard;
-use tokio::sync::{Mutex, OnceCell};
+use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
 use crate::cluster::Peers;
@@ -38,8 +38,7 @@ pub struct Admission {
     pub(super) claims: Arc<Claims>,
     pub(super) tagging: super::tagging::Tagging,
     pub(super) under_way: UnderWay,
-    /// Held from the check of a series until the view has it.
-    pub(super) extending: Mutex<()>,
+    pub extending: super::extending::Extending,
     pub(super) vitals: Arc<Vitals>,
 }
 

@@ -29,8 +29,10 @@ impl Admission {
             return Ok(None);
         }
         let is_series = matches!(saving.terms.as_deref(), Some(ImportTerms::Series { .. }));
+        let refused_by = |node| self.extending.note_rival(node);
         if (is_series || ops().any(|op| matches!(op.body, Body::Tag(_))))
-            && let Some(response) = Box::pin(self.claims.pass_to_first(live, sender, saving, token)).await?
+            && let Some(response) =
+                Box::pin(self.claims.pass_to_first(live, (sender, token), saving, refused_by)).await?
         {
             return Ok(Some(response));
         }

@@ -144,7 +144,7 @@ impl Admission {
         Ok(())
     }
 
-    /// Waits for the calls that are extending a series here, and learns what other nodes have saved. Gives no turn if
+    /// Waits for the calls that are extending a series, and learns what other nodes have saved. Gives no turn if
     /// someone else has extended this one.
     async fn begin_extending(
         &self,
@@ -153,7 +153,7 @@ impl Admission {
         since: &Token,
         own: &[OpId],
     ) -> Result<Option<MutexGuard<'_, ()>>> {
-        let turn = self.extending.lock().await;
+        let turn = self.extending.turn(&self.peers).await;
         live.reach(&since.packs).await?;
         live.reach(&self.feeds.latest(Wait::Briefly).await.cut).await?;
         let filter =

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use super::tuning::{DRIVING, HOME_LOST, SEAT_REST, WITNESS_PAUSE};
 use super::{Claims, reach};
-use crate::cluster::PeerCall;
+use crate::cluster::{PeerCall, other_release};
 use crate::feed::Wait;
 use crate::views::LiveView;
 
@@ -142,13 +142,14 @@ impl Claims {
     }
 
     /// The answer to a call with a tag or with imported commits, unless this node is to save it. A node takes those one at
-    /// a time, so they meet at the first that is in reach and can save them.
+    /// a time, so they meet at the first that is in reach and can save them. Any before that which runs another release is
+    /// named to `refused_by`.
     pub async fn pass_to_first(
         &self,
         live: &LiveView,
-        key: PublicKey,
+        (key, token): (PublicKey, &Token),
         saving: &mut Cow<'_, Saving>,
-        token: &Token,
+        refused_by: impl Fn(NodeId),
     ) -> Result<Option<Response>> {
         let (peers, topology, began) = (&self.query.peers, self.query.peers.topology(), Instant::now());
         let (layout, mut is_repeat) = (topology.layout(), false);
@@ -160,6 +161,8 @@ impl Claims {
             let answer = self.pass_to(node, (key, token), saving, (is_repeat, began)).await;
             if !may_go_elsewhere(&answer) {
                 return heard_here(live, answer, saving, token).await.map(Some);
+            } else if answer.is_err_and(|error| error == other_release()) {
+                refused_by(node);
             }
             is_repeat = true;
         }

@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use ogv_core::{Code, Error, Result};
 
-use crate::is_other_release;
+use crate::release::{beside_other_release, is_other_release};
 
 /// Tries `candidates` in order: the next one at once after a retryable error, or after `delay` of silence,
 /// while earlier attempts go on. The first success or final error wins. If all fail, the error is the
 /// first that says more than `Unavailable`. A stranger at one address says nothing of the others, so `Untrusted` is
-/// not final here, and nor is a node of another release.
+/// not final here. Nor is a node of another release, which is the error only if no other node is worth trying again.
 pub async fn hedged<C, T, F>(
     candidates: impl IntoIterator<Item = C>,
     delay: Duration,
@@ -48,7 +48,7 @@ where
 {
     let mut candidates = candidates.into_iter();
     let mut running = Vec::new();
-    let mut failure: Option<Error> = None;
+    let (mut failure, mut refusal): (Option<Error>, _) = (None, None);
     loop {
         // Boxed before it could take room in this future too.
         let begun = candidates.next().map(&mut attempt).map(|(call, overdue)| (Box::pin(call), overdue));
@@ -65,13 +65,18 @@ where
         };
         match outcome {
             Some(Err(error)) if Some(error.code) == stays_at && running.is_empty() => return Err(error),
-            Some(Err(error))
-                if error.retryable() || error.code == Code::Untrusted || is_other_release(&error) =>
-            {
+            Some(Err(error)) if is_other_release(&error) => refusal = Some(error),
+            Some(Err(error)) if error.retryable() || error.code == Code::Untrusted => {
                 failure = failure.filter(|earlier| earlier.code != Code::Unavailable).or(Some(error));
             }
             Some(outcome) => return outcome,
-            None => return Err(failure.unwrap_or_else(|| crate::unavailable("no node can answer this now"))),
+            None => {
+                return Err(match (failure, refusal) {
+                    (Some(failure), Some(_)) if failure.retryable() => beside_other_release(failure),
+                    (_, Some(error)) | (Some(error), None) => error,
+                    (None, None) => crate::unavailable("no node can answer this now"),
+                });
+            }
         }
     }
 }

@@ -23,3 +23,12 @@ pub fn other_release(own: Release, address: &str) -> Error {
 pub fn is_other_release(error: &Error) -> bool {
     error.hint.as_deref() == Some(HINT)
 }
+
+/// Says why no other node stood in for one that is down, and that may have the client's release.
+pub fn beside_other_release(mut error: Error) -> Error {
+    const NOTE: &str = ", and other nodes run another release";
+    if error.code == Code::Unavailable && !error.message.ends_with(NOTE) {
+        error.message += NOTE;
+    }
+    error
+}

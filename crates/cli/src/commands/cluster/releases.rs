@@ -56,7 +56,9 @@ impl Releases {
         let (newest, older) = self.releases.split_last()?;
         let (release, unready) = (&newest.release, statuses.iter().find(|it| it.health != Health::Ready));
         let mut left = Vec::from_iter(older.iter().flat_map(|it| &it.regions));
-        left.sort_by_key(|&region| (layout.in_region(region).count(), region));
+        // Only a seat takes writes, and only from its own release. So each release needs one while it has clients.
+        let has_a_seat = |region: &String| layout.in_region(region).any(|node| layout.takes_writes(node));
+        left.sort_by_key(|&region| (has_a_seat(region), layout.in_region(region).count(), region));
         let is_below = |it: &NodeStatus| it.metrics.get("feature_level") < it.metrics.get("supported_level");
         let Some(next) = left.first() else {
             return (unready.is_none() && statuses.iter().all(is_below)).then(|| {
@@ -70,6 +72,8 @@ impl Releases {
             format!("start the other nodes of {region} on {release} too")
         } else if let Some(status) = unready {
             format!("wait until {} is ready", layout.node(status.node).name)
+        } else if !newest.regions.iter().any(has_a_seat) {
+            format!("upgrade the nodes of {next}, and no clients yet, as no node of {release} takes writes")
         } else if left.len() > 1 {
             format!(
                 "upgrade the clients in {} to {release}, and then the nodes of {next}",
@@ -175,6 +179,17 @@ mod tests {
             ("nnnnnn", 1.0, 6.0, ""),
         ] {
             assert_eq!(next_step(&layout, nodes, clients, level), step, "{nodes}");
+        }
+    }
+
+    #[test]
+    fn no_clients_are_sent_to_a_release_without_a_seat_or_left_with_one() {
+        let layout = layout(Placement::Global, "abcd");
+        for (nodes, step) in [
+            ("ooon", "upgrade the nodes of a, and no clients yet, as no node of 0.7 takes writes"),
+            ("nooo", "upgrade the clients in a to 0.7, and then the nodes of d"),
+        ] {
+            assert_eq!(next_step(&layout, nodes, 1.0, 5.0), step);
         }
     }
 

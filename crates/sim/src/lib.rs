@@ -64,8 +64,18 @@ pub fn placement(seed: u64) -> Placement {
 
 /// Runs one seed on this thread, which must not be inside a Tokio runtime.
 pub fn run(seed: u64, cast: Cast) -> Run {
-    let panics = panics::Watch::new();
+    run_in(World::new(seed), cast)
+}
+
+/// For a seed whose bug an upgrade would hide, as that starts every node afresh.
+pub fn run_without_upgrade(seed: u64, cast: Cast) -> Run {
     let mut world = World::new(seed);
+    world.may_upgrade = false;
+    run_in(world, cast)
+}
+
+fn run_in(mut world: World, cast: Cast) -> Run {
+    let panics = panics::Watch::new();
     let outcome = catch_unwind(AssertUnwindSafe(|| {
         scenario::play(&mut world, cast).and_then(|packs| check::promises(&world, &packs))
     }));

@@ -55,7 +55,7 @@ impl Nemesis {
     pub fn perhaps_upgrade(&mut self, world: &mut World) -> Result<()> {
         let mut rng = StdRng::seed_from_u64(world.layout().cluster.0.rotate_left(32));
         let mut regions = Vec::from_iter(0..world.clients.len());
-        if regions.len() == 1 || !rng.gen_ratio(1, RUNS) {
+        if !world.may_upgrade || regions.len() == 1 || !rng.gen_ratio(1, RUNS) {
             return Ok(());
         }
         world.history.lock().count("upgrades");

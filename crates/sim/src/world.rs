@@ -56,6 +56,7 @@ pub struct World {
     pub tuning: Tuning,
     /// The regions whose nodes start on the next release.
     pub upgraded: BTreeSet<usize>,
+    pub may_upgrade: bool,
     pub sound_disk: DiskFaults,
     pub history: Arc<Mutex<History>>,
     pub story: Vec<String>,
@@ -156,6 +157,7 @@ impl World {
             admin,
             tuning,
             upgraded: BTreeSet::new(),
+            may_upgrade: true,
             sound_disk: DiskFaults {
                 slowest_sync: Duration::from_millis(slowest_sync),
                 ..DiskFaults::default()

@@ -103,5 +103,6 @@ fn a_repair_that_was_not_synced_does_not_count() {
 /// A client with a short timeout sends its tag again and again.
 #[test]
 fn copies_of_a_tag_do_not_pile_up() {
+    assert_eq!(ogv_sim::run_without_upgrade(771_001_061, Cast::Untidy).broken, None);
     assert_eq!(ogv_sim::run(771_001_061, Cast::Untidy).broken, None);
 }

@@ -29,6 +29,14 @@ The second would still shorten the stop of a small cluster, and nothing here sta
 - **The balancer** would have taken the other release's nodes for dead, as they give no load. It now moves nothing for balance meanwhile.
 - **Tags** meet at the first node in reach, and each release has its own first. They were safe already, as both look afterwards.
 
+## What a tester found
+
+- **Git imports of two releases wrote a commit twice,** as each release has its own first node. The manual had only advised against it. Those two nodes now take turns by one more call of the pact: each takes its own turn, and then asks the other.
+  A lease from one of them would need a timeout, and to refuse one release would stop a mirror for hours. A cluster on one release makes no such call.
+- **A client whose only region was down was told to upgrade,** and for good if it was just starting. A refusal is now the error only if no other node is worth trying again.
+- **With four regions, one may have no seat.** `cluster status` sent clients to the new release while only that region had it, where no write was taken. It now waits for a region with a seat, and leaves none without one to the last.
+- One seed that a test pins had gained an upgrade, whose restarts would clear the queue that it is about. It is now run both ways.
+
 ## What was left out
 
 - **A stand-in that cuts its own parcels** from another release's stored packs. It would also have to know how current it is, which takes the feed's rounds, and so would freeze the part that changes most.

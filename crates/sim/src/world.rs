@@ -217,8 +217,9 @@ impl World {
     /// Starts a node unless it runs. Its configuration may hold any layout that knows of it.
     pub fn start(&mut self, id: NodeId) -> Result<()> {
         let Machine { site, pid: None, disk, harm, .. } = self.machine(id) else { return Ok(()) };
-        // Nobody marks a disk that replaces a lost one.
-        let (site, disk, is_new_disk) = (*site, disk.clone(), *harm != Some(Harm::Forgot));
+        // Nobody marks a disk that replaces a lost one, unless its group is still being set up.
+        let (site, disk, is_first_disk) = (*site, disk.clone(), *harm != Some(Harm::Forgot));
+        let is_new_disk = is_first_disk || self.is_in_an_unused_group(id);
         disk.set_faults(self.sound_disk);
         let (pid, release) = (self.new_process(site), self.release_of(self.network.regions[site]));
         let (born, began) =
@@ -250,6 +251,16 @@ impl World {
         process.release = Some(release);
         process.node = Some(process.runtime.block_on(Node::start(config))?);
         Ok(())
+    }
+
+    /// Whether its group has been added, and no view has a pack of it yet.
+    fn is_in_an_unused_group(&self, node: NodeId) -> bool {
+        let layout = self.layout();
+        let mut cuts = layout.ids().filter_map(|id| Some(self.status(id)?.cut));
+        layout.seat_of(node).is_some_and(|group| {
+            group >= self.layouts[0].layout.groups.len()
+                && !cuts.any(|cut| cut.iter().any(|last| layout.group_of(last.stream) == Some(group)))
+        })
     }
 
     /// Ends a node's process. Its disk keeps what was written, synced or not.

@@ -106,3 +106,9 @@ fn copies_of_a_tag_do_not_pile_up() {
     assert_eq!(ogv_sim::run_without_upgrade(771_001_061, Cast::Untidy).broken, None);
     assert_eq!(ogv_sim::run(771_001_061, Cast::Untidy).broken, None);
 }
+
+/// A seat of a group that has just been added loses its disk before the group has begun.
+#[test]
+fn a_new_group_begins_on_a_disk_that_has_been_replaced() {
+    assert_eq!(ogv_sim::run(81_000_229, Cast::Untidy).broken, None);
+}

@@ -9,11 +9,14 @@ from clusterlab import *
 
 OLD, NEW = {"OGV_TEST_NEXT_RELEASE": ""}, {"OGV_TEST_NEXT_RELEASE": "1"}
 LOAD, SECONDS = ("bench", "--files", "1000"), 6
+# The search allows the slowest landings 100 ms more than the usual one, which far regions miss at any rate.
+near = Cluster("--nodes", "6", name="near")
+held = cli(*LOAD, "--url", ",".join(near.urls().values()), timeout=300)["load"]["rate"]
+rate = max(200, held // 2)  # On a crowded machine the search ends far too low.
+near.admin("down")
 c = Cluster("--nodes", "6", "--round-trips", "60,100,150")
 urls, nodes, longest = c.urls(), dict.fromkeys(c.urls(), OLD), 0
 everywhere = ",".join(urls.values())
-# On a crowded machine the search ends far too low.
-rate = max(200, cli(*LOAD, "--url", everywhere, timeout=300)["load"]["rate"] // 2)
 left_behind = c.client("old")
 
 

@@ -3,7 +3,7 @@
 Area: Whole changes
 
 A trial that has taken long is followed by a second, of only what has changed meanwhile. A random test held that against a whole trial at the same cut.
-Of 332 obstacles that had newly come in a claim's way, it missed 24. The claim would then have been published over them.
+Of 332 obstacles that had newly come in a claim's way, it missed 26. The claim could then have been published over them.
 
 **Causes.**
 

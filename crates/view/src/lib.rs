@@ -407,9 +407,7 @@ impl View {
     /// The notices of the files in `shards` that are meant for an author's key.
     pub fn notices_for(&self, from: From, shards: ShardSet, author: OpId) -> Result<Heard> {
         let grants = self.catalog().of_same_key(author)?;
-        Ok(self.conflicts.notices.lock().after(from, |notice| {
-            notice.addressees().any(|it| grants.contains(&it)) && shards.contains(Shard::of_file(notice.file))
-        }))
+        Ok(self.conflicts.notices.lock().for_grants(from, shards, &grants))
     }
 
     /// How many notices it keeps.

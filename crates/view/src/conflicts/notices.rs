@@ -1,7 +1,8 @@
 //! The latest notices of what has happened to edits in conflicts, numbered, for the nodes that follow them.
 
 use std::cell::OnceCell;
-use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, VecDeque};
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
@@ -91,6 +92,8 @@ pub struct Notices {
     forgotten: Moment,
     /// The number of the last notice of each [`thread`].
     lasts: FxHashMap<u64, u64>,
+    /// The numbers of each grant's notices, ascending. Thousands of watchers may ask for their own at once.
+    addressed: FxHashMap<OpId, VecDeque<u64>>,
 }
 
 /// Two may collide, and then share a list.
@@ -102,7 +105,7 @@ impl Notices {
     pub fn new(bytes: u64, now: Snapshot) -> Self {
         let (kept, lasts, most) =
             (VecDeque::new(), FxHashMap::default(), (bytes as usize / size_of::<Kept>()).max(256));
-        Self { kept, most, first: 0, forgotten: Moment::of(&now), lasts }
+        Self { kept, most, first: 0, forgotten: Moment::of(&now), lasts, addressed: FxHashMap::default() }
     }
 
     pub fn next(&self) -> u64 {
@@ -118,10 +121,20 @@ impl Notices {
             if self.lasts.get(&oldest) == Some(&self.first) {
                 self.lasts.remove(&oldest);
             }
+            for grant in notice.addressees() {
+                if let Entry::Occupied(mut numbers) = self.addressed.entry(grant) {
+                    numbers.get_mut().pop_front();
+                    if numbers.get().is_empty() {
+                        numbers.remove();
+                    }
+                }
+            }
             self.first += 1;
         }
+        let number = self.next();
+        notice.addressees().for_each(|grant| self.addressed.entry(grant).or_default().push_back(number));
         let (previous, mut made) =
-            (self.lasts.insert(thread(notice.edit.author, notice.file), self.next()), Moment::of(at));
+            (self.lasts.insert(thread(notice.edit.author, notice.file), number), Moment::of(at));
         self.kept.back().inspect(|last| made.raise(&last.made));
         self.kept.push_back(Kept { notice, made, after, previous, homes: OnceCell::new() });
     }
@@ -181,11 +194,27 @@ impl Notices {
         })
     }
 
-    pub fn after(&self, from: From, is_wanted: impl Fn(&Notice) -> bool) -> Heard {
-        self.those(from, |it| is_wanted(&it.notice))
+    /// Those of the files in `shards` that are meant for `grants`. It looks at no others.
+    pub fn for_grants(&self, from: From, shards: ShardSet, grants: &[OpId]) -> Heard {
+        let (start, missed) = self.start(from);
+        let each = grants.iter().filter_map(|grant| self.addressed.get(grant));
+        let own = each.flat_map(|all| all.range(all.partition_point(|&it| it < start)..));
+        let mut numbers = BTreeSet::from_iter(own.copied()).into_iter();
+        let found = numbers.by_ref().take(NOTICES_PER_ANSWER as usize).filter_map(|number| self.get(number));
+        let notices = told(found.filter(|it| shards.contains(Shard::of_file(it.notice.file))));
+        let next = numbers.next().unwrap_or(self.next());
+        Heard { notices, next, is_all: next == self.next(), missed }
     }
 
     fn those(&self, from: From, is_wanted: impl Fn(&Kept) -> bool) -> Heard {
+        let (start, missed) = self.start(from);
+        let next = self.next().min(start + NOTICES_PER_ANSWER);
+        let notices = told((start..next).filter_map(|number| self.get(number)).filter(|it| is_wanted(it)));
+        Heard { notices, next, is_all: next == self.next(), missed }
+    }
+
+    /// The number to begin with, and [`Heard::missed`].
+    fn start(&self, from: From) -> (u64, Option<Arc<Token>>) {
         let (start, is_complete) = match from {
             From::Number(number) => (number.clamp(self.first, self.next()), number >= self.first),
             From::Beyond(snapshot) => {
@@ -199,10 +228,10 @@ impl Notices {
             start.checked_sub(1).and_then(|last| self.get(last)).inspect(|last| missed.raise(&last.made));
             missed.1
         });
-        let next = self.next().min(start + NOTICES_PER_ANSWER);
-        let found = (start..next).filter_map(|number| self.get(number)).filter(|it| is_wanted(it));
-        let making = |it: &Kept| Making { cut: it.made.1.clone(), after: it.after };
-        let notices = found.map(|it| (it.notice.clone(), making(it))).collect();
-        Heard { notices, next, is_all: next == self.next(), missed }
+        (start, missed)
     }
+}
+
+fn told<'a>(kept: impl Iterator<Item = &'a Kept>) -> Vec<(Notice, Making)> {
+    kept.map(|it| (it.notice.clone(), Making { cut: it.made.1.clone(), after: it.after })).collect()
 }

@@ -458,6 +458,36 @@ fn an_author_who_follows_the_notices_knows_which_of_their_edits_are_open() {
     }
 }
 
+#[test]
+fn an_authors_notices_are_its_share_of_all_that_are_kept() {
+    let (mut found, mut forgot) = (0, false);
+    for seed in 0..seeds(8) {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let world = World::new(random, 400);
+        let config = ogv_view::Config {
+            cache_bytes: 1 << 20,
+            shards: ogv_core::ShardSet::ALL,
+            ..crate::config(&world, 0)
+        };
+        let view = View::open(Arc::new(MemoryDisk::new(seed)), "view", config).unwrap();
+        for count in 1..=world.packs.len() {
+            feed(&view, &world, count);
+            view.materialise(ALL).unwrap();
+            let shards = ogv_core::Shard::all().filter(|_| random.gen_bool(0.8)).collect();
+            let from = From::Number(random.gen_range(0..2 * count as u64));
+            let author = AUTHORS[random.gen_range(0..AUTHORS.len())];
+            let grants = view.catalog().of_same_key(author).unwrap();
+            let mut all = view.notices(from, shards, ogv_core::ShardSet::ALL);
+            all.notices.retain(|(it, _)| it.addressees().any(|grant| grants.contains(&grant)));
+            let own = view.notices_for(from, shards, author).unwrap();
+            assert!(own.notices == all.notices, "seed {seed}, after {count} packs");
+            assert_eq!((&own.missed, own.next, own.is_all), (&all.missed, all.next, all.is_all));
+            (found, forgot) = (found + own.notices.len(), forgot || own.missed.is_some());
+        }
+    }
+    assert!(found > 100 && forgot, "{found}, {forgot}");
+}
+
 /// The edits of an author that wait in the model, if wanted also where a claim is pending.
 fn waiting(model: &Repository, author: OpId, with_pending: bool) -> BTreeSet<(EditId, ConflictId)> {
     let open =

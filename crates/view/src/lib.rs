@@ -15,6 +15,7 @@
 //! | `chain` | Tracks as chains of patches and checkpoints, and their reduction |
 //! | `slice` | What a view needs of a pack |
 //! | `files` | Where each file's chains end |
+//! | `spells` | When each file may have had a conflict that it has no more |
 //! | `operations`, `history`, `sets` | The indexes by id; by time, author, label and file; and of staged and claimed edits |
 //! | `branches` | The work, reviews and merges under each name |
 //! | `namespace` | Which file has which path |
@@ -49,6 +50,7 @@ mod shards;
 mod sieve;
 mod sites;
 mod slice;
+mod spells;
 mod storage;
 mod timeline;
 mod trial;

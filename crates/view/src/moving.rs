@@ -63,6 +63,7 @@ impl View {
         };
         let unsure = self.files.select(shards, may_conflict);
         self.operations.forget_recent();
+        self.sets.forget_spells(tick);
         self.conflicts.notices.lock().miss(&self.timeline.now());
         let (mut table, mut index) = (self.files.write(), self.conflicts.index.lock());
         table.forget_recent(tick);

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::files::Place;
 use crate::shards::Pass;
 use crate::slice::ClaimOutline;
+use crate::spells::Spells;
 use crate::storage::{FileIx, Key, ShortPosition, Storage};
 use crate::timeline::{Applied, Snapshot, Tick};
 
@@ -142,6 +143,8 @@ struct Claims {
     /// When each of those first ended.
     endings: FxHashMap<OpId, Tick>,
     forgotten: Tick,
+    /// Those that have ended, by their conflicts and files. It goes much further back.
+    spells: Spells,
 }
 
 fn passes(filter: &ConflictFilter, (age, conflict): Outline) -> bool {
@@ -181,10 +184,13 @@ impl Claims {
     }
 
     /// `tick` is given if this is news.
-    fn end(&mut self, claim: OpId, tick: Option<Tick>) {
+    fn end(&mut self, claim: OpId, members: &[Member], tick: Option<Tick>) {
         let age = self.pending.remove(&claim).map(|claim| (claim.age, change_id(claim.age)));
         if let Some((_, conflict)) = age {
             self.by_conflict.remove(&(conflict, claim));
+            for (same, tick) in members.chunk_by(|a, b| a.ix == b.ix).zip(tick.iter().cycle()) {
+                self.spells.note_end(conflict, same[0].ix, *tick);
+            }
         }
         if let Some(tick) = tick {
             self.ended.push_back((tick, claim, age));
@@ -208,6 +214,7 @@ impl Sets {
     /// `pending` and `tick` are those of the last commit.
     pub fn new(storage: Arc<Storage>, pending: Vec<PendingClaim>, tick: Tick) -> Self {
         let mut claims = Claims { forgotten: tick, ..Claims::default() };
+        claims.spells.forget(tick);
         pending.into_iter().for_each(|claim| claims.begin(claim));
         Self { storage, claims: Mutex::new(claims) }
     }
@@ -326,16 +333,19 @@ impl Sets {
             });
             return Ok(Default::default());
         }
+        let row = self.get(set)?.filter(|row| row.kind == kind);
         if kind == Kind::Claim {
             let mut claims = self.claims.lock();
             if step == Step::Publish {
                 claims.make_twins_moot(set, tick);
             }
-            claims.end(set, (!pass.is_backfill).then_some(tick));
+            claims.end(
+                set,
+                row.as_ref().map_or(&[], |row| &row.members),
+                (!pass.is_backfill).then_some(tick),
+            );
         }
-        let Some(mut row) = self.get(set)?.filter(|row| row.kind == kind) else {
-            return Ok(Default::default());
-        };
+        let Some(mut row) = row else { return Ok(Default::default()) };
         let (op, mut is_news, mut is_noted) = (row.own.is_some().then_some(op), true, false);
         for &(other_step, at, other) in &row.steps {
             let at = self.storage.position(at)?;
@@ -468,19 +478,27 @@ impl Sets {
         self.claims.lock().pending.get(&claim).and_then(|it| it.moot_since).is_some_and(|at| at <= tick)
     }
 
+    /// For when the view gains shards, in whose files claims have ended without its noting that.
+    pub fn forget_spells(&self, tick: Tick) {
+        self.claims.lock().spells.forget(tick);
+    }
+
     /// The files on which a claim that passes `filter` may be pending at `snapshot`, with repeats.
     /// `None` if that cut is too old to tell.
     pub fn files_pending(&self, filter: &ConflictFilter, snapshot: &Snapshot) -> Result<Option<Vec<FileIx>>> {
         let claims = self.claims.lock();
-        if snapshot.lower < claims.forgotten {
+        let by_id =
+            filter.ids.as_ref().and_then(|ids| claims.spells.files(ids, [snapshot.lower, snapshot.upper]));
+        if by_id.is_none() && snapshot.lower < claims.forgotten {
             return Ok(None);
         }
-        let ended = claims.ended.iter().rev().take_while(|(tick, ..)| *tick > snapshot.lower);
+        let ended =
+            claims.ended.iter().rev().take_while(|(tick, ..)| by_id.is_none() && *tick > snapshot.lower);
         let ended =
             ended.filter(|(.., known)| known.is_none_or(|it| passes(filter, it))).map(|&(_, id, _)| id);
         let all = Vec::from_iter(claims.passing(filter).map(|(_, claim)| claim.id).chain(ended));
         drop(claims);
-        let mut files = Vec::new();
+        let mut files = by_id.unwrap_or_default();
         for id in all {
             let set = self.get(id)?.filter(|set| {
                 set.author.zip(filter.author).is_none_or(|(own, sought)| own == start_of(sought))

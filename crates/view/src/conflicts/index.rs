@@ -10,6 +10,7 @@ use ogv_core::{ConflictId, EditId, OpId, RepoPath, Result, Source, TrackKind};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::queue::{Queue, Stir};
+use crate::spells::Spells;
 use crate::storage::keys::path_and_file;
 use crate::storage::{FileIx, Key, Rows};
 use crate::timeline::{Snapshot, Tick};
@@ -77,6 +78,8 @@ pub struct Index {
     /// Then the same pairs by tick.
     contested: FxHashMap<FileIx, Tick>,
     by_tick: BTreeSet<(Tick, FileIx)>,
+    /// The conflicts that have closed, and the stretches between two looks in which others may have come and gone.
+    spells: Spells,
     /// Those that were open or waiting when the view was opened, or have come with a shard, until they are looked at.
     restored: FxHashSet<FileIx>,
 }
@@ -103,6 +106,8 @@ impl Index {
             waiting.extend(is_open.then_some(path_and_file(key).1));
         })?;
         let by_tick = contested.iter().map(|(&ix, &tick)| (tick, ix)).collect();
+        let mut spells = Spells::default();
+        contested.values().for_each(|&tick| spells.forget(tick));
         let (queue, open, by_id, closed, closings, by_path, by_author, restored) = Default::default();
         let mut index = Index {
             rows,
@@ -115,6 +120,7 @@ impl Index {
             by_author,
             contested,
             by_tick,
+            spells,
             restored,
         };
         waiting.into_iter().for_each(|ix| index.restore(ix, Stir { has_content: true, is_renamed: true }));
@@ -130,7 +136,11 @@ impl Index {
     /// Forgets a file that is served no more.
     pub fn remove(&mut self, ix: FileIx) {
         if self.is_open(ix) {
-            self.update(ix, 0, Update { path: RepoPath::default(), parties: Vec::new(), is_whole: true });
+            self.update(
+                ix,
+                [0, 0],
+                Update { path: RepoPath::default(), parties: Vec::new(), is_whole: true },
+            );
         }
         if let Some(tick) = self.contested.remove(&ix) {
             self.by_tick.remove(&(tick, ix));
@@ -155,7 +165,8 @@ impl Index {
         self.closed.range((id, 0)..=(id, FileIx::MAX)).map(|(&(_, ix), _)| ix)
     }
 
-    fn close(&mut self, id: ConflictId, ix: FileIx) {
+    fn close(&mut self, id: ConflictId, ix: FileIx, tick: Tick) {
+        self.spells.note_end(id, ix, tick);
         if let Some(is_alone) = self.by_id.remove(&(id, ix)) {
             self.note_closed(id, ix, is_alone);
         }
@@ -193,8 +204,8 @@ impl Index {
         self.restored.remove(&ix)
     }
 
-    /// Takes in a file as it is at `tick`. Gives each edit that has moved.
-    pub fn update(&mut self, ix: FileIx, tick: Tick, update: Update) -> Vec<Move> {
+    /// Takes in a file as it is at `tick`, which it had as of `after`. Gives each edit that has moved.
+    pub fn update(&mut self, ix: FileIx, [after, tick]: [Tick; 2], update: Update) -> Vec<Move> {
         let (mut file, mut moves) = (self.open.remove(&ix).unwrap_or_default(), Vec::new());
         let old_path = (!file.parties.is_empty()).then(|| std::mem::take(&mut file.path));
         let outdated = file.parties.keys().take_while(|(track, _)| update.is_whole || track.is_none());
@@ -214,7 +225,7 @@ impl Index {
                 if count(&mut file.ids, party.id, is_added) {
                     match is_added {
                         true => _ = self.by_id.insert((party.id, ix), party.holder.is_some()),
-                        false => self.close(party.id, ix),
+                        false => self.close(party.id, ix, tick),
                     }
                 }
                 for author in party.holder.map(|(_, author)| author).into_iter().chain([party.edit.author]) {
@@ -229,12 +240,13 @@ impl Index {
             self.by_path.extend(path.clone().map(|path| (path, ix)));
         }
         self.open.extend(path.map(|path| (ix, OpenFile { path, ..file })));
-        self.note_contested(ix, tick);
+        self.note_contested(ix, [after, tick]);
         moves
     }
 
-    /// Notes that the file's conflicts may differ between cuts up to `tick`.
-    pub fn note_contested(&mut self, ix: FileIx, tick: Tick) {
+    /// Notes that the file's conflicts may differ between cuts up to `tick`. It had been noted as of `after`.
+    pub fn note_contested(&mut self, ix: FileIx, [after, tick]: [Tick; 2]) {
+        self.spells.note_unseen(ix, after, tick);
         self.rows.put(Key::Contested(ix), &(tick, self.is_open(ix)));
         self.contested.insert(ix, tick).inspect(|&before| _ = self.by_tick.remove(&(before, ix)));
         self.by_tick.insert((tick, ix));
@@ -244,6 +256,15 @@ impl Index {
     pub fn unsure_at(&self, snapshot: &Snapshot) -> Vec<FileIx> {
         let contested = self.by_tick.range((snapshot.lower + 1, 0)..).map(|&(_, ix)| ix);
         self.queue.behind(snapshot.upper).chain(contested).collect()
+    }
+
+    /// The files in which a conflict may pass `filter` at `snapshot`, though the index does not find it there.
+    pub fn unsure_for(&self, filter: &ConflictFilter, snapshot: &Snapshot) -> Vec<FileIx> {
+        let ids = filter.ids.as_ref().filter(|_| filter.scope.0.is_empty() && filter.author.is_none());
+        match ids.and_then(|ids| self.spells.files(ids, [snapshot.lower, snapshot.upper])) {
+            Some(then) => self.queue.behind(snapshot.upper).chain(then).collect(),
+            None => self.unsure_at(snapshot),
+        }
     }
 
     /// The files in which a conflict that the index lacks may be open both at `snapshot` and now.

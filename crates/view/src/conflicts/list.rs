@@ -256,10 +256,10 @@ impl Conflicts {
         let is_asked =
             |ix: FileIx| only.is_none_or(|it| it == ix) && shards.contains(Shard::of_file(table.get(ix).id));
         let mut unsure = match one_id(filter) {
-            _ if is_exact => index.unsure_at(snapshot),
+            _ if is_exact => index.unsure_for(filter, snapshot),
             Some(_) => index.queue.behind(snapshot.upper).collect(),
             None if filter.skips_closed => index.lacking_at(snapshot),
-            None => index.unsure_at(snapshot),
+            None => index.unsure_for(filter, snapshot),
         };
         // Or whoever has come too late would have to search every file that has been contested since their cut.
         unsure.extend(one_id(filter).into_iter().flat_map(|id| index.closed_in(id)));

@@ -144,7 +144,7 @@ impl Conflicts {
                 };
                 (is_gone, told) = (self.tell(ix, (after, &seen), changes, decisions)?, tick)
             }
-            News::Quiet { .. } if stir.is_renamed => self.index.lock().note_contested(ix, tick),
+            News::Quiet { .. } if stir.is_renamed => self.index.lock().note_contested(ix, [after, tick]),
             News::Quiet { .. } => {}
         }
         self.index.lock().queue.finish(ix, told);
@@ -213,7 +213,7 @@ impl Conflicts {
         let released = noted().filter(|(_, it)| it.after.is_none());
         let released = Vec::from_iter(released.map(|(_, it)| it.edit.clone()));
         let update = update_for(seen, changes, None)?;
-        let moves = self.index.lock().update(ix, tick, update);
+        let moves = self.index.lock().update(ix, [after, tick], update);
         waited.values().for_each(|&id| self.index.lock().note_passed(id, ix));
         let settlements = state.settlements(decisions, |op| self.purposes.ousts(ix, op))?;
         let made = self.tell_of(self.files.get(ix).id, seen, moves, settlements, &waited, released)?;

@@ -5,12 +5,14 @@ mod checks;
 mod closing;
 mod crowd;
 mod effort;
+mod finding;
 mod indexes;
 mod late;
 mod moves;
 mod overtaken;
 mod past;
 mod rivals;
+mod scene;
 mod world;
 
 use std::collections::{BTreeMap, BTreeSet};

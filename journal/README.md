@@ -72,6 +72,7 @@ These replace what the pages below say on the same subjects.
 | [What a change to several files costs](cost-of-a-change.md) | Where the time of a change to several files goes |
 | [A change's look comes with its votes](look-by-votes.md) | How a change lands in two round trips, and lets a rival go first |
 | [A crowd of rival changes](crowd-of-rivals.md) | Why hundreds of rivals, contended moves and a much-used path stalled nodes, and what still grows |
+| [Finding a conflict that has gone](finding-a-conflict-that-has-gone.md) | Why one late decider cost a region many cores, and the list of all conflicts did not |
 | [Serving a crowded file](serving-a-crowded-file.md) | What lists, sides and decisions cost where a thousand conflicts are open |
 | [One release at a time](one-release-at-a-time.md) | What old releases are owed |
 | [The promises at level 5](promises-at-level-5.md) | Every run of the check of promises |

@@ -242,6 +242,9 @@ async fn a_conflict_is_found_by_its_id_alone_and_one_that_has_closed_is_sought_i
                 ConflictFilter { ids: Some(id..=id), pending_before: u64::MAX, ..Default::default() };
             let found = views.iter().flat_map(|view| listed(view, &filter, token, 2, true));
             assert_eq!(BTreeSet::from_iter(found), files);
+            let by_start = ConflictFilter { ids: Some(id..=ConflictId([0xff; 32])), ..filter.clone() };
+            let found = views.iter().flat_map(|view| listed(view, &by_start, token, 100, true));
+            assert_eq!(BTreeSet::from_iter(found.filter(|it| it.0 == id)), files);
             let is_narrow = |view: &Arc<View>| {
                 view.unmaterialised() == 0 && view.shards_for_conflicts(&filter).unwrap().iter().count() == 1
             };

@@ -5,13 +5,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::SetOnce;
+
+/// It stays set, so one who has taken it from the list cannot miss its wake-up.
+type Latch = Arc<SetOnce<()>>;
 
 #[derive(Default)]
-pub struct Waiters<K>(Mutex<BTreeMap<K, Arc<Notify>>>);
+pub struct Waiters<K>(Mutex<BTreeMap<K, Latch>>);
 
 /// The last to give up on a key takes its entry away.
-struct Waiting<'a, K: Ord>(&'a Waiters<K>, K, Arc<Notify>);
+struct Waiting<'a, K: Ord>(&'a Waiters<K>, K, Latch);
 
 impl<K: Ord> Drop for Waiting<'_, K> {
     fn drop(&mut self) {
@@ -29,9 +32,8 @@ impl<K: Copy + Ord> Waiters<K> {
     pub async fn until(&self, lacking: impl Fn() -> Option<K>) {
         while let Some(key) = lacking() {
             let waiting = Waiting(self, key, self.0.lock().entry(key).or_default().clone());
-            let come = waiting.2.notified();
             if lacking() == Some(key) {
-                come.await;
+                waiting.2.wait().await;
             }
         }
     }
@@ -39,7 +41,7 @@ impl<K: Copy + Ord> Waiters<K> {
     /// Call whenever the view has moved on.
     pub fn wake(&self, has_come: impl Fn(K) -> bool) {
         let come = Vec::from_iter(self.0.lock().extract_if(.., |&key, _| has_come(key)));
-        come.iter().for_each(|(_, waiting)| waiting.notify_waiters());
+        come.iter().for_each(|(_, waiting)| _ = waiting.set(()));
     }
 }
 
@@ -75,5 +77,27 @@ mod tests {
         assert!(poll!(&mut near).is_ready());
         drop(never);
         assert!(waiters.0.lock().is_empty());
+    }
+
+    /// One who waits for an attempt's end is woken by each batch while that is moot.
+    #[test]
+    fn a_waiter_that_is_woken_too_early_is_woken_again() {
+        let (waiters, is_waking) = (Waiters::default(), Mutex::new(true));
+        let wake_early = || is_waking.lock().then(|| waiters.wake(|()| true));
+        let hears_the_end = || {
+            let has_ended = std::cell::Cell::new(false);
+            let mut waiting = std::pin::pin!(waiters.until(|| (!has_ended.get()).then_some(())));
+            let is_early = waiting.as_mut().now_or_never().is_some();
+            let _alone = is_waking.lock();
+            has_ended.set(true);
+            waiters.wake(|()| true);
+            !is_early && waiting.now_or_never().is_some()
+        };
+        std::thread::scope(|scope| {
+            scope.spawn(|| std::iter::from_fn(wake_early).count());
+            let missed = (0..200_000).filter(|_| !hears_the_end()).count();
+            *is_waking.lock() = false;
+            assert_eq!(missed, 0);
+        });
     }
 }

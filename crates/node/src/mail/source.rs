@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ogv_core::api::Notice;
 use ogv_core::{Cut, OpId, Result, ShardSet, Token, fail};
-use ogv_view::{From, Heard, Making};
+use ogv_view::{From, Heard, Making, Snapshot};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -16,8 +16,6 @@ pub const BEAT: Duration = Duration::from_secs(2);
 /// Views apply packs in different orders. So a collector that changes views may hear again of this many, which a busy
 /// cluster writes in a few seconds. That is far cheaper than having each watcher's notices worked out.
 const REPEATED_PACKS: u64 = 8192;
-/// A younger view may have been built from so few.
-const SETTLED: Duration = Duration::from_secs(60);
 /// An author who has missed more has them worked out, which goes by pages.
 const MOST_RECALLED: usize = 4096;
 /// Between two looks at whether other threads have made the notices of their files.
@@ -79,7 +77,7 @@ pub async fn hand_over(
                 }
             }
             let heard = since.filter(|_| !by_cut.is_empty()).and_then(|it| live.view.at(&it).ok());
-            let is_news = |it: &Making| heard.as_ref().is_some_and(|heard| it.is_news(heard, overlap(&live)));
+            let is_news = |it: &Making| heard.as_ref().is_some_and(|heard| tells_news(&live, it, heard));
             return live.watch(Ok(Batch {
                 serves: live.shards,
                 notices: by_cut
@@ -99,8 +97,9 @@ pub async fn hand_over(
     }
 }
 
-fn overlap(live: &LiveView) -> u64 {
-    if live.began.elapsed() > SETTLED { REPEATED_PACKS } else { 0 }
+/// What a view made while it was being built may be of any time, however few packs ago that was.
+fn tells_news(live: &LiveView, making: &Making, heard: &Snapshot) -> bool {
+    making.is_news(heard, if live.was_young_at(&making.cut.packs) { 0 } else { REPEATED_PACKS })
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -128,7 +127,7 @@ pub async fn recall(views: &Views, author: OpId, shards: ShardSet, cuts: [&Token
         if !live.is_ready()
             || missed.is_some()
             || recalled.notices.len() + notices.len() > MOST_RECALLED
-            || notices.iter().any(|(_, making)| !making.is_news(&since, overlap(&live)))
+            || notices.iter().any(|(_, making)| !tells_news(&live, making, &since))
         {
             fail!(Unavailable, "this node has not kept those notices"; "ask another node");
         }

@@ -1,7 +1,7 @@
 //! A view as requests see it: whether it may answer, how far it is, and whose turn it is to read.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use ogv_core::api::Target;
@@ -28,6 +28,8 @@ const FAR: u64 = 256;
 /// And so many a quarter of a second, which is more than regions differ by.
 const BEHIND: u64 = 32;
 const GAIN_POLL: Duration = Duration::from_millis(5);
+/// A younger view may be taking in the distant past.
+const SETTLED: Duration = Duration::from_secs(60);
 
 /// It is for one set of shards. When the view's shards change, a [successor](LiveView::successor) takes its place.
 pub struct LiveView {
@@ -39,6 +41,8 @@ pub struct LiveView {
     losses: u64,
     /// When the view was opened, or last had its shards changed.
     pub began: Instant,
+    /// What it had once it was [so old](SETTLED).
+    settled: OnceLock<Arc<Cut>>,
     pub lag: Lag,
     pub listeners: Arc<Listeners>,
     /// Held while packs are applied.
@@ -69,6 +73,7 @@ impl LiveView {
             is_gaining: false,
             losses,
             began: Instant::now(),
+            settled: OnceLock::new(),
             lag,
             listeners,
             applying,
@@ -145,6 +150,9 @@ impl LiveView {
         if self.is_closed.load(Ordering::Acquire) {
             fail!(Unavailable, "the view is fed for other shards now");
         }
+        if self.began.elapsed() > SETTLED {
+            self.settled.get_or_init(|| view.cut());
+        }
         let weight =
             if is_gaining || slices.iter().any(|slice| view.is_long(slice)) { usize::MAX } else { weight };
         let apply = move || {
@@ -157,6 +165,11 @@ impl LiveView {
         for_attempts.wake(|attempt| self.view.is_over(attempt));
         self.applied.notify_waiters();
         Ok(())
+    }
+
+    /// Whether it reached one of its cuts while it may have been catching up.
+    pub fn was_young_at(&self, cut: &Cut) -> bool {
+        self.settled.get().is_none_or(|settled| settled.covers(cut))
     }
 
     /// Stops it from answering and from applying packs, and sends its subscribers elsewhere.

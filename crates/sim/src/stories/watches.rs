@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use ogv_client::{Happened, Watching};
-use ogv_core::{Level, OpId, Shard};
+use ogv_core::{Grant, Kind, Level, OpId, SecretKey, Shard};
 use parking_lot::Mutex;
 
 use super::*;
@@ -47,11 +47,15 @@ impl Scene {
 
     /// Begins after all that the writer has done.
     fn watch(&mut self) {
+        self.watcher.observe(&self.writer.token()).unwrap();
+        self.watch_from(self.watcher.token());
+    }
+
+    fn watch_from(&mut self, since: ogv_core::Token) {
         let (watcher, noted) = (self.watcher.clone(), self.heard.clone());
-        watcher.observe(&self.writer.token()).unwrap();
         self.world.spawn(0, async move {
             let watching = Watching { author: Some(watcher.signer().author), ..Watching::default() };
-            let mut updates = watcher.watch_for(watcher.token(), watching);
+            let mut updates = watcher.watch_for(since, watching);
             while let Some(update) = updates.try_next().await.unwrap() {
                 let held = update.notices.iter().filter(|it| it.happened == Happened::Held);
                 noted.lock().extend(held.map(|it| it.op));
@@ -137,6 +141,41 @@ fn an_author_who_decides_its_held_edit_at_once_hears_of_both_in_one_answer() {
     assert!(scene.hears(&[op].into(), 1000));
     scene.world.run_for(2000);
     assert_eq!(polls(&scene) - before, 1);
+}
+
+#[test]
+fn a_rival_whose_news_waits_for_company_hears_of_an_open_conflict_and_of_a_quick_removal() {
+    let mut scene = Scene::unwatched();
+    let ada = scene.watcher.clone();
+    let (open, removed) = scene.world.wait(0, async move {
+        let key = SecretKey::from_seed([7; 32]);
+        let grant =
+            Grant { key: key.public(), name: "bob".into(), kind: Kind::Agent, admin: false, vouch: false };
+        let bob = ada.cluster().client_for(key, ada.grant(grant).await?.op);
+        let watching = Watching { author: Some(ada.signer().author), ..Watching::default() };
+        let (mut updates, mut told) = (ada.watch_for(ada.token(), watching), Vec::new());
+        for (path, is_decided) in [("open", false), ("decided", true)] {
+            ada.land(creating(path), "").await?;
+            let (view, mut landed) = (ada.read_path(path).await?, Vec::new());
+            for (client, text) in [(&ada, "ada\n"), (&bob, "bob\n")] {
+                let mut draft = Draft::new();
+                draft.write(&view, text)?;
+                client.observe(&ada.token())?;
+                landed.push(client.land(draft, "").await?);
+            }
+            let deciding = async {
+                if is_decided {
+                    let keep = ogv_client::Choice::Keep(landed[1].op.to_string());
+                    bob.choose(&landed[1].met[0].seen, keep, "").await?;
+                }
+                Ok(())
+            };
+            let update = futures::try_join!(updates.try_next(), deciding)?.0.expect("a watch goes on");
+            told.push(update.notices.iter().rfind(|it| it.op == landed[0].op).map(|it| it.happened));
+        }
+        Ok((told[0], told[1]))
+    });
+    assert_eq!((open, removed), (Some(Happened::Contested), Some(Happened::Removed)));
 }
 
 #[test]
@@ -254,6 +293,26 @@ fn a_watcher_hears_nothing_from_before_its_start_when_a_node_loses_its_disk() {
         assert!(scene.hears(&meanwhile, 0), "{struck:?}");
         assert_eq!(scene.heard.lock().intersection(&old).count(), 0, "{struck:?}");
     }
+}
+
+#[test]
+fn a_watcher_with_an_old_token_hears_nothing_from_before_it_once_rebuilt_views_have_settled() {
+    let mut scene = Scene::unwatched();
+    let old = BTreeSet::from_iter((0..4).flat_map(|_| scene.hold_edits()));
+    let since = scene.writer.token();
+    let later = BTreeSet::from_iter((0..4).flat_map(|_| scene.hold_edits()));
+    for struck in [0, 3, 6].map(NodeId) {
+        scene.world.kill(struck).unwrap();
+        scene.world.machine(struck).disk = MemoryDisk::new(1);
+        scene.world.machine(struck).harm = Some(crate::world::Harm::Forgot);
+        scene.world.mend().unwrap();
+        scene.world.run_for(21_000);
+    }
+    scene.world.run_for(61_000);
+    let last = scene.hold_edits();
+    scene.watch_from(since);
+    assert!(scene.hears(&later, 5000) && scene.hears(&last, 5000));
+    assert_eq!(scene.heard.lock().intersection(&old).count(), 0);
 }
 
 /// Under load, every watcher would otherwise have files replayed when a node is slow, and again when it is back.

@@ -20,7 +20,10 @@ Votes are unchanged: the rule holds back only the announcement, which is what ac
 
 An older test replaces one of two regions, loses the other, and expects `cluster outlive machine` to let the first write. That command accepts just this risk, so seats that are running take it as a mark.
 
-**What is left.** Seats that start on mount points in turn, each after the last is `ready`, are replaced disks. To mount most of those at once is to put back several old disks.
-Leaves that a rebalance seats while they run on mount points still found their group with no mark.
+**Two more ways.** A second tester lost 16 acknowledged files with seats that started on mount points in turn, each after the last was `ready`, and so passed for replaced disks. Leaves that a rebalance seated on their mount points lost work too.
+The cause above is only true of the directory: the machine can know. So the node's folder now notes where the data's volume is mounted, and the node refuses to start while nothing is mounted there. A disk that is mounted in the old one's place needs no person.
+The note goes by devices, and not by the table of mounts, since the unit's sandbox binds the directory onto itself whether or not the volume is there.
 
-**Test.** `checks/bugs/tests/backups/two-late-volumes-lose-no-write.py`; `crates/store/tests/store/founding.rs`, for five shapes of group; and the simulator's story `late_volumes_hide_no_acknowledged_write`.
+**What is left.** A folder that is read-only, or fresh at each start, has no note, and both losses remain there, as known issues. A new group could wait for marks as an old one does, but no leaf from before 0.6 has one, so its group would take no write.
+
+**Test.** `checks/bugs/tests/backups/two-late-volumes-lose-no-write.py`; `crates/store/tests/store/founding.rs`, for five shapes of group; and the simulator's story `late_volumes_hide_no_acknowledged_write`. The four scripts there that are named for `mount-points` use real mounts.

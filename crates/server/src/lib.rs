@@ -14,6 +14,7 @@ mod no_http;
 mod process;
 mod server;
 pub mod testing;
+mod volume;
 
 #[cfg(not(feature = "http"))]
 use no_http as http;

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::config::{LAYOUT, SECRETS, Secrets};
 use crate::gauges::Gauges;
-use crate::{Config, data, files, listener, memory, monitor, node_named};
+use crate::{Config, data, files, listener, memory, monitor, node_named, volume};
 
 /// How long to wait for a killed process to let go of its directory and ports.
 const HANDOVER: Duration = Duration::from_secs(2);
@@ -41,6 +41,7 @@ impl Server {
         let Secrets { secret, grant, identity } = files::read_secret(&config.folder.join(SECRETS))?;
         let layout = files::read_layout(&config.folder.join(LAYOUT))?;
         let (id, version) = (node_named(&layout.layout, &config.name)?, layout.layout.version);
+        volume::require_mounted(&config.data, &config.folder)?;
         let (data, listener) = patiently(|| async {
             anyhow::Ok((
                 data::claim(&config.data, &layout.layout, id)?,
@@ -48,6 +49,7 @@ impl Server {
             ))
         })
         .await?;
+        volume::note(&config.data, &config.folder)?;
         let url = Url { pin: Some(identity.pin()?), address: listener.local_addr()?.to_string() };
 
         let tls: Arc<dyn Network> = Arc::new(Tls::peer(&identity)?);
@@ -107,7 +109,8 @@ impl Server {
 /// Makes the data directory this node's, as one on which a group may be founded, and starts nothing.
 pub fn take_new_disk(config: &Config) -> Result<()> {
     let layout = files::read_layout(&config.folder.join(LAYOUT))?.layout;
-    data::call_new_instead(&config.data, &config.folder, &layout, node_named(&layout, &config.name)?)
+    data::call_new_instead(&config.data, &config.folder, &layout, node_named(&layout, &config.name)?)?;
+    volume::note(&config.data, &config.folder)
 }
 
 /// Tries again while what it needs is held by a process that may be dying.

@@ -1,0 +1,6 @@
+"""Three new leaves restart before their volumes. A rebalance makes a group of them, and Ada lands files.
+Wrong: one is acknowledged, and is gone once the volumes are mounted. Right: each is refused, or stays."""
+
+from volumes import *
+
+judge_leaves_that_are_seated(fresh=False)

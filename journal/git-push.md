@@ -32,6 +32,11 @@ So the work is signed, and the key's paths are checked, before the close.
 The random test then found the other order at its eleventh seed: the entry waits on a branch, and its amended commit lands first. So a push that adds to a list also looks at its key's open branches.
 That costs the nodes a look at every open branch, which no other push does. The first version paid it in every push, to tell Git which names exist. Now it asks only about the clone's own names.
 
+**A tip's id is not enough either.** A push named only its tip. So when a colleague pushed an earlier commit of it, or went on from one, nothing knew that commit, and a list got its entry twice.
+An operation has no room for a label for each commit. But two histories that share a commit share its ancestors, so a push names its oldest commits too: one, unless it has merged several lines of work.
+The first version asked for a branch's merges twice for each earlier push, where once had been too often already. A push of 30 commits then made 86 writes in place of 57, and the test that kills it at each write never ended. It now asks once for each name, and makes 29.
+A merge is not counted among them, or two branches that begin after one `git pull` would refuse each other. A pick by another key has a new id and a new author, and is still an entry of its own.
+
 A push that had no answer can also arrive after a later one from another clone. Nodes already refuse late work that would displace anything, but an entry displaces nothing. So they refuse a late push beside any newer one.
 
 **Two pushes can cross.** We had taken that for rare. With `regional` placement and 60 ms between regions, two clones that pushed at once both succeeded, and the branch had each entry twice. After a partition main did too, as each clone sent its own kept merge again.
@@ -82,3 +87,7 @@ Under a load the list is made as often as its rest allows, which was not measure
 
 A tester replayed 204 commits of this project as pushes from three clones in three regions: 155 to main and 49 through branches. For 92 of them the clone did not fetch first.
 The mirror ended with the same 4,657 files, with no conflict, and `verify` passed. A test's key file was refused, rightly, and left out.
+
+A second tester, a model that wrote none of this, replayed the last 240 first-parent commits of the Python project Click (`4ffa1ef3` to `fb0a8e1a`), of which one is empty. They came from a full, a shallow and a blobless clone and a worktree, to three regions.
+109 went to main and 130 through a branch and the queue, 42 of those after an amend. 55 had an old base, 71 pushes were killed and made again, 44 were repeated after they had landed, and a node was killed six times.
+After each commit the mirror had Click's own tree id. No branch or conflict was left, and `verify` passed.

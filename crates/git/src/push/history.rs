@@ -17,6 +17,8 @@ use crate::source::Commit;
 
 /// So many commits are asked about at once.
 const AHEAD: usize = 32;
+/// An operation has only so many labels.
+const MOST_OLDEST: usize = 16;
 
 /// A commit that says that it has a tree of ogv's. Each file that a push changes is checked against that.
 pub struct Base {
@@ -108,21 +110,62 @@ impl History {
         Ok(Self { base, own })
     }
 
-    /// The messages of the commits, but for those of `landed` and their ancestors. A merge's says nothing of the change.
-    pub fn message(&self, landed: &BTreeSet<ObjectId>) -> String {
-        let (mut landed, mut messages) = (landed.clone(), Vec::new());
+    /// The commits, parents first, but for those of `landed` and their ancestors.
+    fn new_commits(&self, landed: &BTreeSet<ObjectId>) -> Vec<&Commit> {
+        let (mut landed, mut new) = (landed.clone(), Vec::new());
         for Own { commit, .. } in self.own.iter().rev() {
             if landed.contains(&commit.id) {
                 landed.extend(&commit.parents);
-            } else if commit.parents.len() < 2 || self.own.len() == 1 {
-                messages.push(trailers::without_ours(&commit.message));
+            } else {
+                new.push(commit);
             }
         }
+        new.reverse();
+        new
+    }
+
+    /// The new commits that follow no other but merges. Two pushes that share any new commit share one of these.
+    pub fn oldest(&self, landed: &BTreeSet<ObjectId>) -> Vec<&Commit> {
+        let (mut reached, mut oldest) = (HashSet::new(), Vec::new());
+        for commit in self.new_commits(landed) {
+            let follows = commit.parents.iter().any(|it| reached.contains(it));
+            let is_oldest = !follows && commit.parents.len() < 2;
+            reached.extend((follows || is_oldest).then_some(commit.id));
+            oldest.extend(is_oldest.then_some(commit));
+        }
+        oldest.truncate(MOST_OLDEST);
+        oldest
+    }
+
+    /// They name the tip and the oldest commits.
+    pub fn labels(&self, tip: ObjectId, landed: &BTreeSet<ObjectId>) -> Vec<(String, String)> {
+        let others = self.oldest(landed).into_iter().map(|it| it.id).filter(|it| *it != tip);
+        others.map(as_oldest).chain([as_tip(tip)]).collect()
+    }
+
+    /// The messages of the new commits. A merge's says nothing of the change.
+    pub fn message(&self, landed: &BTreeSet<ObjectId>) -> String {
+        let said =
+            self.new_commits(landed).into_iter().filter(|it| it.parents.len() < 2 || self.own.len() == 1);
+        let mut messages = Vec::from_iter(said.map(|it| trailers::without_ours(&it.message)));
         messages.retain(|it| !it.is_empty());
-        messages.reverse();
         let all = messages.join("\n\n");
         all[..all.floor_char_boundary(ogv_core::limits::MESSAGE_BYTES / 2)].into()
     }
+}
+
+fn as_tip(id: ObjectId) -> (String, String) {
+    (PUSH_LABEL.into(), id.to_string())
+}
+
+/// The id is in the key, as a push with merges may have several.
+pub fn as_oldest(id: ObjectId) -> (String, String) {
+    (format!("git.with.{id}"), "oldest".into())
+}
+
+pub async fn works_with(now: &Client, label: (String, String)) -> Result<Vec<Summary>> {
+    let filter = LogFilter { on_branches: true, labels: [label].into(), ..LogFilter::default() };
+    now.log_pages(filter, None).map_ok(|page| page.items).try_concat().await
 }
 
 pub fn short(id: ObjectId) -> String {
@@ -145,9 +188,7 @@ async fn classify(now: &Client, local: &Local, id: ObjectId) -> Result<Vec<(Obje
     }
     let ask = async |commit: Commit| {
         let (id, hex) = (commit.id, commit.id.to_string());
-        let labels = [(PUSH_LABEL.into(), hex.clone())].into();
-        let pages = now.log_pages(LogFilter { on_branches: true, labels, ..LogFilter::default() }, None);
-        match futures::join!(token_of(now, &hex), pages.map_ok(|page| page.items).try_concat()) {
+        match futures::join!(token_of(now, &hex), works_with(now, as_tip(id))) {
             (Ok((_, token)), _) => Ok((id, Kind::Base(Base { commit, token, branch: None }))),
             (Err(error), _) if error.code == Code::Invalid => Ok((id, Kind::Part)),
             (Err(error), pushes) if error.code == Code::NotFound => {

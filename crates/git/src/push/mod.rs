@@ -220,6 +220,9 @@ impl<'a> Pusher<'a> {
         let (client, is_main) = (&self.client, target == MAIN);
         let name = &if is_main { format!("{FOR_MAIN}{}", short(tip)) } else { target.to_owned() };
         check_name(name)?;
+        if target.starts_with(FOR_MAIN) {
+            fail_with!(None, "names that start with `{FOR_MAIN}` are for pushes to main"; "choose another name");
+        }
         if is_main && push.from.is_some() {
             fail_with!(None, "main starts from no tag"; "give `-o from=TAG` with the name of a new release line");
         }
@@ -256,7 +259,8 @@ impl<'a> Pusher<'a> {
         if !is_there {
             let changes = changes::between(&then, self.local, &history.base, tree).await?;
             let mut labels = self.labels.clone();
-            labels.extend([(PUSH_LABEL.into(), tip.to_string()), (BRANCH.into(), name.clone())]);
+            labels.extend(history.labels(tip, &earlier.landed));
+            labels.insert(BRANCH.into(), name.clone());
             let numbers = edits_on(&at).filter(|it| kept.contains(&it.id)).filter_map(|it| it.op.branch());
             labels.extend(numbers.map(|it| it.number).max().map(|it| (KEPT_LABEL.into(), it.to_string())));
             let (signer, changes) = (client.with_labels(labels), (changes.files, changes.directories));
@@ -408,7 +412,7 @@ impl<'a> Pusher<'a> {
         match client.require_in_time(op, &close).await {
             Err(cause) if !cause.retryable() => fail_with!(
                 Some(Refusal::Behind), "the branch {} was merged a moment ago, with your last push", at.name();
-                "once the mirror has that, run `git pull --rebase`"
+                "once the mirror has that, run `git pull --rebase origin main`"
             ),
             done => Ok(done?),
         }
@@ -451,7 +455,7 @@ impl<'a> Pusher<'a> {
         match (clash, report.needs.iter().find(|it| it.kind != "push"), cause) {
             (Some(path), ..) => fail_with!(
                 Some(Refusal::Behind), "it clashes with what main has in {path:?}";
-                "run `git pull --rebase`, or push to a branch, where a clash is saved"
+                "run `git pull --rebase origin main`, or push to a branch, where a clash is saved"
             ),
             (None, _, None) => Ok(None),
             (None, Some(need), _) => fail_with!(

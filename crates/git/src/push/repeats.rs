@@ -2,16 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::TryStreamExt;
+use futures::future::try_join_all;
+use futures::{TryFutureExt, TryStreamExt};
 use gix::ObjectId;
 use ogv_client::{BranchAt, Client};
 use ogv_core::api::{BranchFilter, Target};
 use ogv_core::branch::check_name;
 use ogv_core::{Code, Edit, FileId, FileView, OpId, Piece, Result, Signed, Token, Wanted, split_lines};
 
-use super::history::{History, Own, short};
+use super::history::{History, as_oldest, short, works_with};
 use super::{BRANCH, FOR_MAIN, Refusal, Step, branch, edits_on, is_own};
 use crate::export::trailers;
+use crate::source::Commit;
 
 /// What has become of the earlier pushes of a history's commits.
 #[derive(Default)]
@@ -25,10 +27,20 @@ pub struct Earlier {
 }
 
 /// For a push to `at`, which follows main.
-pub async fn earlier(now: &Client, history: &History, at: &BranchAt) -> Step<Earlier> {
+pub async fn earlier<'a>(now: &Client, history: &'a History, at: &BranchAt) -> Step<Earlier> {
     let (mut found, then) = (Earlier::default(), now.at(history.base.token.clone()));
     let tip = history.own.last().map(|it| it.commit.id);
-    for Own { commit, pushes } in history.own.iter().rev() {
+    // The pushes of each commit as a tip come first, newest first, since they show which commits are the oldest new ones.
+    let mut to_check = Vec::from_iter(history.own.iter().map(|it| (&it.commit, it.pushes.clone())));
+    let (mut asked, mut merges) = (BTreeSet::new(), BTreeMap::new());
+    loop {
+        if to_check.is_empty() {
+            let oldest = history.oldest(&found.landed).into_iter().filter(|it| asked.insert(it.id));
+            let pushes_of =
+                |commit: &'a Commit| works_with(now, as_oldest(commit.id)).map_ok(move |it| (commit, it));
+            to_check = try_join_all(oldest.map(pushes_of)).await?;
+        }
+        let Some((commit, pushes)) = to_check.pop() else { return Ok(found) };
         let (id, rebase) = (short(commit.id), format!("git rebase --onto origin/main {}", short(commit.id)));
         if let Some(copied) = trailers::copied_from(commit, now.signer().repository)
             && has(now, &copied).await?
@@ -36,9 +48,9 @@ pub async fn earlier(now: &Client, history: &History, at: &BranchAt) -> Step<Ear
         {
             fail_with!(None, "{id} was made from a commit of the mirror, which main has already"; "make your change a commit of its own, on top of origin/main");
         }
-        // Each work that has this commit's change, with its branch, and whether it is this key's push of just that.
+        // Each work that has this commit's change, with its branch, and whether it is this key's push.
         let mut works = Vec::new();
-        for work in pushes {
+        for work in &pushes {
             if let Some(name) = work.labels.get(BRANCH).filter(|it| check_name(it).is_ok()) {
                 works.push((name.as_str(), work.id, is_own(now, work.author).await?));
             }
@@ -51,7 +63,12 @@ pub async fn earlier(now: &Client, history: &History, at: &BranchAt) -> Step<Ear
             works.extend(edits_on(&copied).map(|work| (name, work.id, false)));
         }
         for (name, work, is_mine) in works {
-            if let Some(merge) = now.merge_of_work(name, work).await? {
+            if !merges.contains_key(name) {
+                merges.insert(name.to_owned(), now.merges_of(name).await?);
+            }
+            if let Some(merge) =
+                merges[name].iter().find(|it| it.merge.works.contains(&work)).map(|it| it.change)
+            {
                 if Some(commit.id) == tip && is_mine && name == at.name() {
                     return Ok(Earlier { merged_as: Some(merge), ..found });
                 } else if !then.counts(&[merge]).await?[0] {
@@ -77,7 +94,6 @@ pub async fn earlier(now: &Client, history: &History, at: &BranchAt) -> Step<Ear
             }
         }
     }
-    Ok(found)
 }
 
 async fn has(exact: &Client, cut: &Token) -> Result<bool> {
@@ -114,7 +130,7 @@ pub async fn refuse_entries_twice(now: &Client, then: &Client, name: &str, works
             fail_with!(
                 Some(Refusal::Behind), "{:?} has got your line {:?} since the base of this push, which would add it again",
                 new.last_entry.path, String::from_utf8_lossy(line);
-                "once the mirror has that, run `git pull --rebase`"
+                "once the mirror has that, run `git pull --rebase origin main`"
             );
         }
     }

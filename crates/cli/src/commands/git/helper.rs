@@ -136,7 +136,7 @@ fn answer(reference: &str, outcome: Result<Pushed, Rejection>, is_quiet: bool) -
                 .for_each(|path| warn(&format!("the push is saved, but {name} has a conflict in {path:?}")));
             if !clashes.is_empty() {
                 hint(format!(
-                    "run `git pull --rebase` and push with `--force`, or see `ogv conflicts --branch {name}`"
+                    "run `git pull --rebase origin main` and push with `--force`, or see `ogv conflicts --branch {name}`"
                 ));
             }
             // Git would move its tracking reference. While the mirror lags, a pull would then take the change out of the user's files.

@@ -63,7 +63,8 @@ def judge_leaves_that_are_seated(fresh):
     c, late = Mounted(fresh), ("east-2", "west-2", "north-2")
     c.add(*late)
     c.wait_ready() or unset("the leaves did not start")
-    if all([c.start_unmounted(node) for node in late]):
+    started = [c.start_unmounted(node) for node in late]
+    if all(started):
         let_seats_meet()
         cli("cluster", "rebalance", c.dir)
         c.wait_ready() or unset("they were not seated")

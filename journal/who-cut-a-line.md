@@ -39,10 +39,34 @@ Two unoptimised builds ran `peak` side by side on six nodes, once, for 20 s, wit
 If a rival had moved a line within the contest and removed an equal one elsewhere, a keep took the second removal for the other end of the move, and brought the twin back. A branch showed it, where all of main's edits are one rival.
 A text now shows a move out of the contest only if the contested stretches do not account for it themselves.
 
+## A paste whose cut was taken back
+
+The keep of such a paste adds a line that its author's version lacked, as any two equal insertions do. But whoever took the cut back has copied the old line, and has made the gaps beside it.
+So `moves/returned.rs` looks at those gaps if a held side adds a text that the file has once. If their maker may be unseen and has brought that line back, the keep is refused. That reads no earlier version.
+
+## Refusals that were needless
+
+`not_taken` seemed to have doubled with these changes, but it mostly follows the age of conflicts. Earlier runs at full size, before any of this, had 6.4 to 9%.
+Three runs of `peak` shared four busy cores, once, with 450 edits a second to the hot file. All three were about five seconds behind. The last two are one unoptimised build, with the rule below off and on.
+
+| | `not_taken` | Decisions | "Would double", on the hot file | Repeated texts counted in an earlier version |
+|---|---|---|---|---|
+| Before the node was asked | 167 | 1,280 | Not told | Not told |
+| With that | 155 | 1,169 | 62 | 82 |
+| A bystander's line is no copy | 124 | 1,137 | 44 | 57 |
+
+In `fleet`, with 150 edits a second to that file, the last two columns went from 19 to 7, and from 22 to 9. Nothing moves in either load. Three kinds were ended:
+
+- **A bystander's equal line passed for a copy.** A keep that brought back one `Ok(())` of a hundred was refused as soon as anyone had added another. If the rivals have only written over it, just their authors can have a copy.
+- **A decision passed for a cut.** Its hunks are a diff of a whole side, so some only remove a line. This came with the question to the node. Its gain under load was not measured.
+- **An earlier move of an equal line passed for one with a slow clock,** and refused an edit that an undo had held again. That was new too. It now counts only for a text that the file has at most once.
+
+Many of the rest bring back a line that no rival's side removes, presumably as a later edit in the stretch did. No side names that edit, so the count cannot tell whether it has moved the line. The node could be asked who removed that very line.
+
 ## What it does not catch
 
 - **A cut from one file and a paste into another, in two changes.** Nothing in the paste's file leads to the other. The rival author's log would, but that is a call to every node for nearly every keep. It takes a format in which a paste names its cut. It has a script.
-- **A held paste whose cut has been undone.** The keep adds a line that its author's version lacked, which is what any two equal insertions do. It has a script.
+- **A held paste whose line is back,** if the file has several like it, or if both of its neighbours have been rewritten since it came back.
 - **A line that has gone to another file,** more than 1,024 unsearched edits after the read.
 
 A line that someone types elsewhere while an undo restores it is there twice. We do not count that as a bug: the file is the same as if the two had come in turn. Only the undo's remark is missing, as that is about the file which it read.

@@ -1,8 +1,6 @@
 """B cuts a line, and pastes it elsewhere in a second edit, which is held. The cut is undone, and the paste is then kept.
 Wrong: the line is there twice, and the result does not say so. Right: it is there once, or the keep is refused. CONTROL=1: the cut stays."""
 
-# Known issue: If a line was cut in one edit and pasted in a second that is held, keeping the paste after the cut has been undone or displaced leaves the line twice. Remove one, and move a line in one edit. [wrong answer]
-
 from story import *
 
 A, B, C = start("ABC")

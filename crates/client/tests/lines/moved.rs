@@ -119,6 +119,79 @@ fn a_keep_brings_back_no_twin_of_a_line_that_both_have_moved() {
 }
 
 #[test]
+fn a_bystanders_equal_line_is_no_copy_of_a_common_one_that_a_rival_wrote_over() {
+    // It may be one if the rival's author has written it, or if the rival has only cut its own.
+    for (rival, writer, is_kept) in [("1 a", 'C', true), ("1 a", 'A', false), ("1", 'C', false)] {
+        run(async |world| {
+            let rest = "4 5 6 ok 7 ok 8 ok 9";
+            let [f] = world.start_with([("f", &format!("1 2 ok {rest}"))]).await;
+            world.land('A', [put(&f, &format!("{rival} {rest}"))]).await;
+            world.land('B', [put(&f, &format!("1 b ok {rest}"))]).await;
+            world.land(writer, [put(&world.read("f").await, &format!("{rival} {rest} ok"))]).await;
+            let kept = world.by('D').choose(&world.only_conflict().await.seen, keep("B"), "").await;
+            assert_eq!(kept.err().map(|it| it.code), (!is_kept).then_some(Code::Ambiguous));
+            let start = if is_kept { "1 b ok" } else { rival };
+            assert_eq!(world.text("f").await, lines(&format!("{start} {rest} ok")));
+        })
+    }
+}
+
+#[test]
+fn a_common_line_that_another_decision_took_out_was_not_cut() {
+    for is_decided in [true, false] {
+        run(async |world| {
+            let text = |first: &str, last: &str| format!("0 {first} 2 3 ok 4 ok 5 6 {last} 8");
+            let [start] = world.start_with([("f", &text("1", "7"))]).await;
+            world.land('C', [put(&start, &text("ok", "7"))]).await;
+            let f = world.read("f").await;
+            world.land('E', [put(if is_decided { &start } else { &f }, &text("", "7"))]).await;
+            if is_decided {
+                world.decide('E', keep("E")).await;
+            }
+            world.land('A', [put(&f, &text("ok", "ok"))]).await;
+            world.land('B', [put(&f, &text("ok", "b"))]).await;
+            let kept = world.by('D').choose(&world.only_conflict().await.seen, keep("B"), "").await;
+            assert_eq!(kept.err().map(|it| it.code), (!is_decided).then_some(Code::Ambiguous));
+            assert_eq!(world.text("f").await, lines(&text("", if is_decided { "b" } else { "ok" })));
+        })
+    }
+}
+
+#[test]
+fn an_earlier_move_of_a_common_line_stops_no_edit_that_is_held_again() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1 ok 2 3 4 ok 5 6 ok")]).await;
+        world.land('A', [put(&f, "1 ok 2 3 4 5 ok 6 ok")]).await;
+        let f = world.read("f").await;
+        world.land('C', [put(&f, "1 ok 2 c 4 5 ok 6 ok")]).await;
+        world.land('B', [put(&f, "1 ok 2 ok 4 5 ok 6 ok")]).await;
+        let kept = world.decide('D', keep("B")).await.op;
+        world.undo(kept).await;
+        world.decide('D', keep("B")).await;
+        assert_eq!(world.text("f").await, lines("1 ok 2 ok 4 5 ok 6 ok"));
+    })
+}
+
+#[test]
+fn a_paste_is_not_taken_once_its_line_is_back_where_it_was_cut() {
+    for (choice, is_undone) in [(keep("B"), true), (Choice::All, true), (keep("B"), false)] {
+        run(async |world| {
+            let [f] = world.start_with([("f", "0 x 1 2 3 4")]).await;
+            let cut = world.land('B', [put(&f, "0 1 2 3 4")]).await.op;
+            let f = world.read("f").await;
+            world.land('A', [put(&f, "0 1 2 3 a 4")]).await;
+            world.land('B', [put(&f, "0 1 2 3 x 4")]).await;
+            if is_undone {
+                world.undo(cut).await;
+            }
+            let taken = world.by('D').choose(&world.only_conflict().await.seen, choice, "").await;
+            assert_eq!(taken.err().map(|it| it.code), is_undone.then_some(Code::Ambiguous));
+            assert_eq!(world.text("f").await.matches('x').count(), 1);
+        })
+    }
+}
+
+#[test]
 fn a_bot_leaves_open_what_would_double_a_line_and_decides_the_rest() {
     run(async |world| {
         let [f] = world.start_with([("f", BASE)]).await;

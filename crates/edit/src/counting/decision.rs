@@ -10,14 +10,18 @@ use crate::Draft;
 use crate::counting::merged_file::{Count, Miscount, counted, counted_lines};
 use crate::counting::tally::balance;
 use crate::deciding::contest::{copied_lines, sides, subjects};
-use crate::deciding::held_versions::{families, versions_of};
+use crate::deciding::held_versions::{Version, families, versions_of};
 use crate::drafting::rewrite::Rewrite;
 use crate::moves::blocks::Blocks;
+use crate::moves::changed_texts::changed;
 use crate::moves::signs::Sign;
 use crate::predict::items;
 use crate::text::line::{Line, LineId, each_line, is_worded, line_ids};
 use crate::text::line_set::LineSet;
 use crate::text::sieve::Sieve;
+
+/// Of so many equal lines, one that a bystander has added is taken for that one's own.
+const SEVERAL: usize = 3;
 
 /// The texts that add up only if the file had them often enough, or seldom enough, when some edits were made.
 #[derive(Clone, Debug)]
@@ -52,6 +56,16 @@ struct Twins {
     at_hand: FxHashSet<LineId>,
     /// Those that stand and stay, and that no rival has written.
     bystanders: FxHashSet<LineId>,
+    /// If the rivals have only [written over](written_over) those that come back: the ones by their authors that stand and
+    /// stay. Nobody else can have a copy.
+    pastes: Option<FxHashSet<LineId>>,
+}
+
+impl Twins {
+    /// Whether no line that comes back can have a copy, given some that were `read`.
+    fn have_no_copy(&self, read: &FxHashSet<LineId>) -> bool {
+        self.pastes.as_ref().is_some_and(|it| it.is_subset(read))
+    }
 }
 
 impl Recount {
@@ -75,6 +89,9 @@ impl Doubt {
     fn fault(&self, found: &FxHashSet<LineId>) -> Option<Miscount> {
         // A line that was moved in between is in both, under two ids.
         let (read, either) = (self.count.read.max(found.len()), found | &self.lines.read);
+        if self.lines.have_no_copy(&either) {
+            return None;
+        }
         let gone = read.saturating_sub(either.intersection(&self.lines.at_hand).count());
         let come = either.len() + self.lines.bystanders.difference(&either).count() - read;
         Count { read, gone, come, ..self.count }.fault(&self.text)
@@ -97,6 +114,9 @@ impl Draft {
         if self.deciding.is_routine
             && let Some(fault) = moved_by_both(rewrite, parties)
         {
+            return Err(fault.refusal(&view.last_entry.path));
+        }
+        if let Some(fault) = self.pasted_again(rewrite) {
             return Err(fault.refusal(&view.last_entry.path));
         }
         if !self.findings.moves.is_empty() {
@@ -132,6 +152,13 @@ impl Draft {
         for (line, _) in rewrite.balance() {
             twins.get_mut(counted(&line.text)).into_iter().for_each(|it| it.at_hand.extend(line.id()));
         }
+        for (text, (count, more)) in &counts {
+            let surplus = usize::try_from(*more).map(|it| it - count.added);
+            if surplus.is_ok_and(|it| it <= written_over(view, parties.rivals, text)) {
+                twins.get_mut(text).into_iter().for_each(|it| it.pastes = Some(FxHashSet::default()));
+            }
+        }
+        let authors = FxHashSet::from_iter(parties.rivals.iter().map(|it| view.source(it.source).author));
         // A widened base may also have both a moved line and its copy. Only one writer's lines were surely there together.
         for (_, twins) in twins.iter_mut().filter(|(text, _)| counts[**text].1 > 0) {
             keep_commonest_writer(&mut twins.read);
@@ -151,7 +178,12 @@ impl Draft {
         for (at, text) in file.map(counted).enumerate().filter(|(_, text)| sieve.may_have(text)) {
             if let (Some((count, _)), Some(twins)) = (counts.get_mut(text), twins.get_mut(text)) {
                 count.now += 1;
-                let id = rewrite.standing.at(at).id();
+                let (id, origin) = (rewrite.standing.at(at).id(), rewrite.standing.at(at).origin);
+                if let Some(pastes) = &mut twins.pastes
+                    && origin.is_some_and(|(writer, _)| authors.contains(&writer.author))
+                {
+                    pastes.extend(id.filter(|id| !going.contains(id)));
+                }
                 twins.read.extend(id.filter(|id| seen.contains(&id.0) && is_old(id) && has_stood(at)));
                 twins.at_hand.extend(id);
                 twins.bystanders.extend(id.filter(|id| !going.contains(id) && !rivals.contains(&id.0)));
@@ -162,6 +194,11 @@ impl Draft {
             (text.to_vec(), Count { read, merged, ..count })
         }));
         counts.sort_by(|a, b| a.0.cmp(&b.0));
+        // Equal lines come and go all the time in a file that has several.
+        for (text, _) in counts.iter().filter(|(_, count)| count.now < SEVERAL) {
+            twins.get_mut(&text[..]).into_iter().for_each(|it| it.pastes = None);
+        }
+        counts.retain(|(text, _)| !twins[&text[..]].have_no_copy(&twins[&text[..]].read));
         // That more of a text was read can excuse a gain, and never a loss.
         counts.retain(|(text, it)| it.merged < it.now || it.read == 0 || it.fault(text).is_some());
         if !counts.is_empty() {
@@ -200,6 +237,15 @@ impl Draft {
             });
         }
         Ok(())
+    }
+
+    /// A line that a rewrite adds, although an equal one has [come back](crate::moves::returned).
+    fn pasted_again(&self, rewrite: &Rewrite) -> Option<Miscount> {
+        let returned = self.findings.returned.get(&rewrite.view.file).filter(|it| !it.is_empty())?;
+        let mut gains = FxHashMap::<_, isize>::default();
+        rewrite.balance().for_each(|(line, more)| *gains.entry(counted(&line.text)).or_default() += more);
+        let text = returned.iter().find(|text| gains.get(&text[..]).is_some_and(|more| *more > 0))?;
+        Some(Miscount { text: text.to_vec(), is_lost: false })
     }
 
     /// The texts whose number a rewrite changes by more than the taken sides do, each with that change. But a rival's
@@ -265,6 +311,21 @@ impl Draft {
         });
         Ok(counts)
     }
+}
+
+/// How many lines of a text the rivals have put other words in place of. None, if any of them has cut or written one.
+fn written_over(view: &FileView, rivals: &[&Contender], text: &[u8]) -> usize {
+    let mut found = FxHashSet::default();
+    for side in rivals.iter().flat_map(|it| sides(it)) {
+        let (version, is_it) = (Version::of(view, side), |line: &&Line| counted(&line.text) == text);
+        let [added, removed] = changed(&version);
+        let ids = Vec::from_iter(removed.iter().copied().filter(is_it).filter_map(Line::id));
+        if added.iter().any(is_it) || !ids.is_empty() && !added.iter().any(|it| is_worded(&it.text)) {
+            return 0;
+        }
+        found.extend(ids);
+    }
+    found.len()
 }
 
 fn keep_commonest_writer(lines: &mut FxHashSet<LineId>) {

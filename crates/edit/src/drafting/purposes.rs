@@ -40,6 +40,8 @@ pub struct Findings {
     pub inserted: crate::Insertions,
     /// The files with too many edits for their nodes to say who has cut a line. Only an earlier version then shows that.
     pub unsearched: BTreeSet<FileId>,
+    /// In each file, the texts that a held side adds, and that have come back elsewhere since its author read it.
+    pub(crate) returned: BTreeMap<FileId, BTreeSet<bytes::Bytes>>,
     /// What the writers that [may have twins](crate::may_have_twins) replace.
     pub replaces: Replaces,
 }

@@ -38,7 +38,7 @@ pub(crate) struct Elsewhere<'a> {
 
 /// Some edits that an author had seen.
 #[derive(Default)]
-struct Read {
+pub(crate) struct Read {
     edits: FxHashSet<EditId>,
     last: u64,
     packs: Cut,
@@ -56,20 +56,40 @@ impl Read {
         read
     }
 
+    /// What the author of a held edit had surely seen of a view's edits.
+    pub fn by(view: &FileView, held: EditId, facts: &Facts) -> Planning<Option<Self>> {
+        Ok(original(held, facts)?.map(|(_, edit)| {
+            let seen = seen_by(edit);
+            Self::of(view.sources.iter().filter(|it| seen.contains(&it.edit)))
+        }))
+    }
+
     /// A clock may be slow, so the order of packs counts too.
-    fn may_lack(&self, edit: &Source) -> bool {
+    pub fn may_lack(&self, edit: &Source) -> bool {
         let at = edit.receipt.position;
         let is_later = || self.packs.iter().any(|it| it.stream == at.stream && it.number < at.number);
         (edit.stamp + UNDER_WAY_MS >= self.last || is_later()) && !self.edits.contains(&edit.edit)
     }
 }
 
-fn edit_in(facts: &Facts, id: EditId) -> Planning<Option<&Edit>> {
+pub(crate) fn edit_in(facts: &Facts, id: EditId) -> Planning<Option<&Edit>> {
     Ok(facts.operation(id.op)?.op.edits().get(id.index as usize))
 }
 
 fn makers(edit: &Edit) -> impl Iterator<Item = EditId> {
     edit.spends().map(|it| it.edit)
+}
+
+fn seen_by(edit: &Edit) -> BTreeSet<EditId> {
+    edit.terms().after.iter().copied().chain(makers(edit)).collect()
+}
+
+/// A held edit as its author made it. An undo's copy is signed anew.
+fn original(mut id: EditId, facts: &Facts) -> Planning<Option<(EditId, &Edit)>> {
+    while let Some(earlier) = edit_in(facts, id)?.and_then(held_again) {
+        id = earlier;
+    }
+    Ok(edit_in(facts, id)?.map(|edit| (id, edit)))
 }
 
 /// How often a file has each of some texts.
@@ -85,7 +105,11 @@ fn counts<'t>(view: &FileView, texts: &[&'t [u8]]) -> FxHashMap<&'t [u8], usize>
 }
 
 /// The edits of `kept`, or else all held ones, with those that they are built on or settle.
-fn taken<'a>(view: &FileView, conflict: &'a Conflict, kept: Option<OpId>) -> [Vec<&'a Contender>; 2] {
+pub(crate) fn taken<'a>(
+    view: &FileView,
+    conflict: &'a Conflict,
+    kept: Option<OpId>,
+) -> [Vec<&'a Contender>; 2] {
     let own = Vec::from_iter(held(conflict).filter(|it| Some(view.source(it.source).edit.op) == kept));
     let own = if own.is_empty() { held(conflict).collect() } else { own };
     let mut open = BTreeMap::from_iter(held(conflict).chain(&conflict.behind).map(|it| (it.source, it)));
@@ -176,17 +200,12 @@ impl<'a> Elsewhere<'a> {
 
     /// None, if the rivals' edits are the only ones that the held edit's author had not seen.
     fn question(&self, facts: &Facts) -> Planning<Option<Removals>> {
-        // An undo's copy is signed anew.
-        let mut original = self.first.edit;
-        while let Some(earlier) = edit_in(facts, original)?.and_then(held_again) {
-            original = earlier;
-        }
-        let Some(held) = edit_in(facts, original)? else { return Ok(None) };
+        let Some((original, held)) = original(self.first.edit, facts)? else { return Ok(None) };
         let read = match &held.terms().after[..] {
             [] => Vec::from_iter(BTreeSet::from_iter(makers(held))),
             after => after.to_vec(),
         };
-        let seen = BTreeSet::from_iter(read.iter().copied().chain(makers(held)));
+        let seen = seen_by(held);
         let sources = || self.view.sources.iter();
         let known = Read::of(sources().filter(|it| seen.contains(&it.edit)));
         let is_unseen = |it: &Source| known.may_lack(it);

@@ -8,4 +8,5 @@ pub(crate) mod in_decision;
 pub(crate) mod in_undo;
 pub(crate) mod movers;
 pub(crate) mod reorder;
+pub(crate) mod returned;
 pub(crate) mod signs;

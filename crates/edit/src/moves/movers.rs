@@ -101,16 +101,19 @@ fn movers_of_copies(view: &FileView, conflict: &Conflict) -> Vec<EditId> {
     let (copies, stamp) = (ByText::of(&lines), |line: &Line| line.origin.map(|it| it.0.stamp));
     let writer = |line: &Line| line.id().map(|id| id.0);
     // A side that has been widened may bring that one back too, and so may another lost decision.
-    let mut others = lines_of(view, &view.lines);
+    let mut standing = lines_of(view, &view.lines);
+    standing.retain(|line| copies.has(line));
+    let (mut others, standing) = (standing.clone(), ByText::of(&standing));
     others.extend(held(conflict).flat_map(sides).flat_map(|side| lines_of(view, &side.base)));
     others.retain(|line| copies.has(line) && !copies.has_this(line));
     others
         .extend(lines.iter().filter(|line| copies.like(line).any(|it| writer(it) != writer(line))).cloned());
     let is_later = |line: &Line| copies.like(line).any(|it| stamp(it) <= stamp(line));
+    // A mover's clock may be behind the first writer's. But of several equal lines, an earlier one is just that.
+    others.retain(|line| is_later(line) || standing.like(line).nth(1).is_none());
     let writers =
         others.iter().filter_map(|line| Some((Reverse(stamp(line)), writer(line)?, is_later(line))));
     let writers = BTreeSet::from_iter(writers.filter(|it| it.1 != view.file.0));
-    // A mover's clock may be behind the first writer's.
     let (later, earlier): (Vec<_>, Vec<_>) = writers.into_iter().partition(|it| it.2);
     later.iter().chain(earlier.iter().take(SERIES)).map(|it| it.1).collect()
 }

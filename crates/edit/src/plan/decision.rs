@@ -9,6 +9,7 @@ use ogv_core::{Contender, Edit, EditId, OpId, Signed, Source};
 
 use crate::moves::elsewhere::Elsewhere;
 use crate::moves::movers::movers_to_trace;
+use crate::moves::returned::Returned;
 use crate::plan::facts::{Facts, Look, Planning, Related, all, owned};
 use crate::plan::operations::{Work, parts_of, work_of};
 use crate::{
@@ -25,6 +26,7 @@ pub struct Inquiry<'a> {
     /// Those, and the rivals whose changes may have the other end of a move.
     writers: BTreeSet<EditId>,
     doubts: Vec<Elsewhere<'a>>,
+    returned: Vec<Returned<'a>>,
     /// The held operations that it would combine with the tree, and that may be undos.
     undos: BTreeSet<OpId>,
 }
@@ -57,11 +59,13 @@ impl<'a> Inquiry<'a> {
         let undos = case.files().filter(|_| combines).flat_map(|(view, _)| may_be_lost_undos(view)).collect();
         let later = case.files().filter(|_| kept.is_some()).flat_map(|(view, it)| later_writers(view, it));
         let (later, mut writers, mut doubts) = (BTreeSet::from_iter(later), BTreeSet::new(), Vec::new());
+        let mut returned = Vec::new();
         if takes_all || kept.is_some() {
+            returned = Returned::of(&case, kept.map(|it| it.op));
             writers = &later | &movers_to_trace(&case, kept.is_some());
             doubts = Elsewhere::of(&case, kept.map(|it| it.op));
         }
-        Self { case, kept, later, writers, doubts, undos }
+        Self { case, kept, later, writers, doubts, returned, undos }
     }
 
     /// It changes the draft only once it has all that it needs.
@@ -70,6 +74,7 @@ impl<'a> Inquiry<'a> {
             self.doubts.iter().flat_map(Elsewhere::operations).chain(self.writers.iter().map(|it| it.op));
         facts.by_id(own.chain(self.undos.iter().copied()).collect())?;
         all(self.doubts.iter_mut().map(|it| it.ask(facts)))?;
+        let returned = all(self.returned.iter().map(|it| it.texts(facts)))?;
         let undos = facts.undos_among(self.undos.clone())?;
         // What they hold again may wait in another conflict.
         let views = || self.case.files().filter(|_| !undos.is_empty()).map(|it| it.0);
@@ -77,6 +82,7 @@ impl<'a> Inquiry<'a> {
         self.trace_moves(facts, &mut draft.findings)?;
         borrowing.into_iter().flatten().chain(views()).for_each(|view| draft.note_waiting(view));
         draft.findings.undos.extend(undos);
+        returned.into_iter().for_each(|(file, texts)| _ = draft.findings.returned.insert(file, texts));
         self.doubts
             .iter()
             .filter_map(Elsewhere::unsearched)

@@ -37,7 +37,7 @@ struct Line {
     hash: u32,
     by: Ref,
     origin: (Ref, u32),
-    /// Its hunk adds no line.
+    /// Its hunk adds no line, and is no decision's. That is only what a diff has made of a whole side.
     is_bare: bool,
     is_claimed: bool,
     /// The start of its remover's grant.
@@ -177,10 +177,11 @@ impl Reader<'_> {
                 copies.flat_map(|it| (it.start..it.start + it.count).map(move |at| (it.edit, at))),
             );
             for hunk in record.shape.hunks.iter().filter(|_| record.standing != Standing::Rewound) {
+                let is_bare = hunk.lines == 0 && record.shape.settles.is_empty();
                 for origin in self.removed_by(&record, hunk)?.into_iter().map(|it| it.origin) {
                     if !copies.contains(&origin) {
                         let hash = hash(self.text(Span { edit: origin.0, start: origin.1, count: 1 })?);
-                        lines.push(Line { hash, by, origin, is_bare: hunk.lines == 0, is_claimed, author });
+                        lines.push(Line { hash, by, origin, is_bare, is_claimed, author });
                     }
                 }
             }

@@ -8,6 +8,7 @@ mod names;
 mod recent;
 mod record;
 mod replay;
+mod stretch;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -25,6 +26,7 @@ use record::Decoder;
 pub use record::{Link, plain_create};
 pub use replay::{Changes, Reduced};
 use serde::{Deserialize, Serialize};
+pub use stretch::Stretch;
 
 use crate::storage::{FileIx, Space, Storage};
 use crate::timeline::{Applied, Snapshot, Tick};

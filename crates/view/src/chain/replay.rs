@@ -85,7 +85,17 @@ impl Chains {
 
     /// The track as it was at `snapshot`, given one that has at least its links, if that takes only a few links back out.
     pub fn rewind(&self, now: &Arc<Reduced>, snapshot: &Snapshot) -> Result<Option<Arc<Reduced>>> {
-        let most = LEAST_REWIND + now.progress.head_bytes / HEAD_BYTES_PER_REWOUND_LINK;
+        self.rewind_within(now, snapshot, usize::MAX)
+    }
+
+    /// The same, if it also goes through no more than `most` links.
+    pub fn rewind_within(
+        &self,
+        now: &Arc<Reduced>,
+        snapshot: &Snapshot,
+        most: usize,
+    ) -> Result<Option<Arc<Reduced>>> {
+        let most = most.min(LEAST_REWIND + now.progress.head_bytes / HEAD_BYTES_PER_REWOUND_LINK);
         let chain = Chain { tail: now.progress.through, tick: now.progress.tick, ..Chain::default() };
         let links = self.links_after(now.progress.id, chain, snapshot.lower).take(most + 1);
         let links = links.map(|link| link.map(|link| (link.offset, link.pack.position)));

@@ -243,7 +243,7 @@ impl Contents {
         Ok(Some(current))
     }
 
-    fn keep_track(&self, ix: FileIx, tracked: Tracked) {
+    pub(super) fn keep_track(&self, ix: FileIx, tracked: Tracked) {
         self.tracks.insert(ix, tracked.weighed(&self.files.get(ix), self.most_track_bytes()));
     }
 

@@ -34,6 +34,8 @@ const QUICK_REWIND_LINKS: usize = 6;
 const QUICK_REWIND_BYTES: u64 = 256 << 10;
 /// Tracks get this part of the memory, and images the rest.
 const TRACKS_SHARE: u64 = 4;
+/// Of what is beyond so many bytes they get twice that part, for the versions of the busiest files.
+const AMPLE_BYTES: u64 = 4 << 30;
 /// A lighter track is quickly read at any cut.
 const HEAVY_TRACK: usize = 64 << 10;
 /// Each kind of one file's earlier versions may take this part of what its track leaves of its shard of the cache.
@@ -42,7 +44,11 @@ const VERSIONS_SHARE: u64 = 4;
 const IMAGE_SHARE: usize = 8;
 const IMAGE_BYTES: u64 = 64 << 20;
 /// The tracks have a lock for each so many bytes. One must fit in them, with its earlier versions.
-const TRACK_SHARD_BYTES: u64 = 192 << 20;
+const TRACK_SHARD_BYTES: u64 = 2 << 30;
+/// A crowded file keeps what it replays, if there is room for so many times its track.
+const REPLAY_ROOM: usize = 2;
+/// It then takes no more than so many links back out of its oldest version, as the next reader would do that again.
+const REWIND_BEFORE_REPLAY: usize = 2048;
 
 /// How much work a read may do on the caller's thread.
 #[derive(Clone, Copy, PartialEq)]
@@ -123,7 +129,7 @@ impl Contents {
         namespace: Arc<Namespace>,
         bytes: u64,
     ) -> Self {
-        let (for_images, for_tracks) = (bytes - bytes / TRACKS_SHARE, bytes / TRACKS_SHARE);
+        let (for_images, for_tracks) = (bytes - for_tracks(bytes), for_tracks(bytes));
         let images = Images::new(for_images, shards(for_images, IMAGE_BYTES).max(IMAGE_SHARE) as u64);
         let tracks = Tracks::new(for_tracks, shards(for_tracks, TRACK_SHARD_BYTES));
         Self {
@@ -143,8 +149,8 @@ impl Contents {
     /// Lets the caches fill only so many eighths of their memory, less what is `lent`.
     pub fn limit_caches(&self, eighths: u64, lent: u64) {
         let bytes = (self.cache_bytes / 8 * eighths).saturating_sub(lent);
-        self.images.set_capacity(bytes - bytes / TRACKS_SHARE);
-        self.tracks.0.set_capacity(bytes / TRACKS_SHARE);
+        self.images.set_capacity(bytes - for_tracks(bytes));
+        self.tracks.0.set_capacity(for_tracks(bytes));
     }
 
     /// How many images and how many tracks are in memory, each with their weight.
@@ -261,7 +267,9 @@ impl Contents {
             self.move_names_on(behind, &file).inspect_err(|_| *loaded = None)?;
         }
         let names = loaded.as_ref().and_then(|it| it.names_past(&file.names, snapshot.upper));
-        let (then, mut later) = match self.tracks.peek(&ix) {
+        // A track is out of the cache while it takes patches, so its versions are taken with the file locked.
+        let tracked = self.tracks.peek(&ix);
+        let (then, mut later) = match &tracked {
             Some(tracked) => (tracked.earlier.at(&snapshot), tracked.version_past(snapshot.upper)),
             None => (None, None),
         };
@@ -275,15 +283,18 @@ impl Contents {
             seen.still.clone_from(&then.still);
             return Ok(Some(Looked::Track(seen)));
         }
+        // If this were still held, the track could not be moved on without a copy.
+        let mut tracked = tracked.filter(|_| later.is_some() || loaded.is_none());
         if later.is_none() && loaded.is_some() && self.has_track(ix) {
             let Some(current) = self.catch_up(&mut loaded, ix, &file, effort)? else { return Ok(None) };
             later = self.track(current, &file, effort, true)?;
+            tracked = self.tracks.peek(&ix);
         }
         drop(loaded);
         if effort == Effort::Quick && later.is_none() {
             return Ok(None);
         }
-        self.look_back(ix, &file, [names, later], snapshot, ask).map(Some)
+        self.look_back((ix, &file), tracked.as_ref(), [names, later], (snapshot, effort), ask).map(Some)
     }
 
     /// Whether a file is small, and has gained only a few links since `snapshot`.
@@ -296,20 +307,21 @@ impl Contents {
     /// `later` is the content's track with at least the links of `snapshot`, if one is at hand.
     fn look_back<T>(
         &self,
-        ix: FileIx,
-        file: &File,
+        (ix, file): (FileIx, &File),
+        tracked: Option<&Tracked>,
         [names, later]: [Option<Arc<Reduced>>; 2],
-        snapshot: Snapshot,
+        (snapshot, effort): (Snapshot, Effort),
         ask: impl FnOnce(ImageState) -> Result<Option<T>>,
     ) -> Result<Looked<'_, T>> {
         let (chains, id) = (&self.chains, file.track(ix, TrackKind::Content));
         let (names, rival) = self.names_at(ix, names, &snapshot)?;
-        let mut content = match self
-            .tracks
-            .peek(&ix)
-            .and_then(|tracked| tracked.earlier.rewound(&snapshot, &tracked.current))
-        {
-            None => later.map(|later| self.rewound(&later, &snapshot)).transpose()?.flatten(),
+        let keeper = tracked.filter(|it| effort == Effort::Full && self.keeps_replays(it));
+        let most = match keeper {
+            Some(it) if it.oldest_tick() > snapshot.lower => REWIND_BEFORE_REPLAY,
+            _ => usize::MAX,
+        };
+        let mut content = match tracked.and_then(|it| it.earlier.rewound(&snapshot, &it.current)) {
+            None => later.map(|later| self.rewound(tracked, &later, &snapshot, most)).transpose()?.flatten(),
             known => known,
         };
         if content.is_none() {
@@ -321,9 +333,38 @@ impl Contents {
             if let Some(answer) = image.as_ref().map(ask).transpose()?.flatten() {
                 return Ok(Looked::Image(answer, snapshot));
             }
-            content = Some(Arc::new(chains.reduce_at(id, &file.content, &snapshot)?));
+            content = Some(Arc::new(match keeper {
+                Some(tracked) => self.replay_and_keep(ix, file, tracked, &snapshot)?,
+                None => chains.reduce_at(id, &file.content, &snapshot)?,
+            }));
         }
         Ok(Looked::Track(self.seen(names, content.expect("it has been reduced"), rival, snapshot)))
+    }
+
+    /// The decisions of a crowded file read it as their held edits' authors had, however long ago that was.
+    fn keeps_replays(&self, tracked: &Tracked) -> bool {
+        let weight = tracked.current.track.weight();
+        tracked.is_crowded && weight >= HEAVY_TRACK && self.room_for_versions(tracked) >= REPLAY_ROOM * weight
+    }
+
+    fn replay_and_keep(
+        &self,
+        ix: FileIx,
+        file: &File,
+        tracked: &Tracked,
+        snapshot: &Snapshot,
+    ) -> Result<Reduced> {
+        let (id, Tracked { earlier, current, .. }) = (file.track(ix, TrackKind::Content), tracked);
+        let before = earlier.replays_weight();
+        let reduced =
+            self.chains.reduce_in_stretch(id, &file.content, snapshot, |head| earlier.stretch(head, current));
+        earlier.trim_replays(self.room_for_versions(tracked));
+        // The file may take no more patches, and so not be weighed again.
+        if let Some(cached) = self.images.peek(ix).filter(|_| earlier.replays_weight() != before) {
+            let _locked = cached.loaded.lock();
+            self.tracks.peek(&ix).into_iter().for_each(|it| self.keep_track(ix, it));
+        }
+        reduced
     }
 
     /// `later` is the name track with at least the links of `snapshot`, if one is at hand.
@@ -340,12 +381,18 @@ impl Contents {
         ))
     }
 
-    fn rewound(&self, later: &Arc<Reduced>, snapshot: &Snapshot) -> Result<Option<Arc<Reduced>>> {
-        let tracked = self.tracks.peek(&later.progress.id.ix);
-        let earlier = tracked.as_ref().and_then(|it| it.earlier.until(snapshot.lower));
+    /// It takes no more than `most` links back.
+    fn rewound(
+        &self,
+        tracked: Option<&Tracked>,
+        later: &Arc<Reduced>,
+        snapshot: &Snapshot,
+        most: usize,
+    ) -> Result<Option<Arc<Reduced>>> {
+        let earlier = tracked.and_then(|it| it.earlier.until(snapshot.lower));
         let rewound = match earlier.map(|it| self.chains.wind_on([it, later], snapshot)).transpose()? {
             Some(Some(wound)) => Some(wound),
-            _ => self.chains.rewind(later, snapshot)?,
+            _ => self.chains.rewind_within(later, snapshot, most)?,
         };
         if let Some(rewound) = rewound.as_ref().filter(|it| it.track.weight() >= HEAVY_TRACK)
             && let Some(tracked) = tracked
@@ -442,6 +489,10 @@ impl Contents {
         let content = self.track(current, &file, Effort::Full, true)?.expect("only a quick look gives up");
         Ok(News::Stirred(self.seen(self.name_track(current, &file)?, content, rival, now), changes))
     }
+}
+
+fn for_tracks(bytes: u64) -> u64 {
+    (bytes + bytes.saturating_sub(AMPLE_BYTES)) / TRACKS_SHARE
 }
 
 fn shards(bytes: u64, each: u64) -> usize {

@@ -7,7 +7,7 @@ use ogv_core::Cut;
 use ogv_reduce::{Image, Still};
 use parking_lot::Mutex;
 
-use crate::chain::{Progress, Reduced};
+use crate::chain::{Progress, Reduced, Stretch};
 use crate::timeline::{Snapshot, Tick};
 
 /// One is kept after each so many patches, if those take less than so many milliseconds by their stamps.
@@ -17,6 +17,9 @@ const SPACED_MS: u64 = 30_000;
 const CROWDED_MS: u64 = 120_000;
 /// Past so many, they are thinned out.
 const MOST_SPACED: usize = 128;
+/// A heavy track's past takes long to replay. So both bounds are raised once for each so many of its bytes, up to so often.
+const BYTES_PER_REACH: usize = 4 << 20;
+const MOST_REACH: usize = 4;
 /// A crowded file also has every version of the last moments, as its conflicts are decided at the cuts of their reads.
 const RECENT_MS: u64 = 4000;
 const MOST_RECENT: usize = 1024;
@@ -52,6 +55,14 @@ struct Rewound {
     read: u64,
 }
 
+/// What follows the checkpoint at `head`, for cuts that are older than all versions.
+struct Replay {
+    head: u64,
+    stretch: Arc<Stretch>,
+    /// The file's greatest stamp when this was last read.
+    read: u64,
+}
+
 #[derive(Clone)]
 struct Spaced {
     reduced: Arc<Reduced>,
@@ -70,6 +81,8 @@ pub struct Versions {
     outdated: usize,
     /// Readers add to this without the file's lock.
     rewound: Arc<Mutex<VecDeque<Rewound>>>,
+    /// And to this, by when each was last read.
+    replays: Arc<Mutex<VecDeque<Replay>>>,
     /// The bytes of one that is spaced out or rewound, as of the last.
     each_weight: usize,
     recent_weight: usize,
@@ -93,6 +106,11 @@ impl Versions {
         (self.spaced.len() + self.rewound.lock().len()) * self.each_weight
             + self.recent_weight
             + self.outdated
+            + self.replays_weight()
+    }
+
+    pub fn replays_weight(&self) -> usize {
+        self.replays.lock().iter().map(|it| it.stretch.weight()).sum()
     }
 
     /// Whether enough patches have come since the last of those that are spaced out.
@@ -115,11 +133,13 @@ impl Versions {
     /// Those that are spaced out take about `room` bytes at most, and what is outdated in them as many.
     pub fn keep(&mut self, now: Arc<Reduced>, room: usize) {
         self.each_weight = unshared_weight(&now) + MOST_UNSHARED.min(now.track.weight() / UNSHARED);
-        let ms = if self.recent.is_empty() { SPACED_MS } else { CROWDED_MS };
+        let reach = (now.track.weight() / BYTES_PER_REACH).clamp(1, MOST_REACH);
+        let ms = if self.recent.is_empty() { SPACED_MS } else { CROWDED_MS * reach as u64 };
         self.spaced.retain(|version| is_within(&version.reduced, &now, ms));
         self.trim_recent(&now, room);
         self.rewound.lock().retain(|it| now.track.latest().saturating_sub(it.read) < RECENT_MS);
-        while self.spaced.len() >= (room / self.each_weight).clamp(1, MOST_SPACED) {
+        self.replays.lock().retain(|it| now.track.latest().saturating_sub(it.read) < SPACED_MS);
+        while self.spaced.len() >= (room / self.each_weight).clamp(1, MOST_SPACED * reach) {
             self.spaced.remove(least_missed(&Vec::from_iter(self.spaced.iter().map(|it| it.patches))));
         }
         let patches = self.spaced.last().map_or(0, |it| it.patches) + self.patches_since_last(&now) as usize;
@@ -188,6 +208,24 @@ impl Versions {
         let found = all.iter().rposition(|it| it.cut == snapshot.cut).and_then(|at| all.remove(at))?;
         all.push_back(Rewound { read: now.track.latest(), ..found });
         all.back().map(|it| it.reduced.clone())
+    }
+
+    /// What has been replayed since the checkpoint at `head`, which may be nothing yet.
+    pub fn stretch(&self, head: u64, now: &Reduced) -> Arc<Stretch> {
+        let mut all = self.replays.lock();
+        let found = all.iter().position(|it| it.head == head).and_then(|at| all.remove(at));
+        let stretch = found.map(|it| it.stretch).unwrap_or_default();
+        all.push_back(Replay { head, stretch: stretch.clone(), read: now.track.latest() });
+        stretch
+    }
+
+    /// Drops those that were read longest ago, until the rest take no more than `room` bytes.
+    pub fn trim_replays(&self, room: usize) {
+        while self.replays_weight() > room {
+            // Freeing one takes long, so it outlives the lock.
+            let oldest = self.replays.lock().pop_front();
+            drop(oldest);
+        }
     }
 
     /// The one that has just the links of `snapshot`, if that is known.

@@ -17,13 +17,17 @@ use crate::world::World;
 use crate::{ALL, feed, feed_working_ahead, hash_ahead, sought};
 
 pub fn open(disk: &MemoryDisk, world: &World) -> Arc<View> {
+    open_with(disk, world, 4)
+}
+
+fn open_with(disk: &MemoryDisk, world: &World, checkpoint_patches: u32) -> Arc<View> {
     let config = Config {
         cluster: ClusterId(1),
         genesis: world.genesis.clone(),
         shards: Shard::all().collect(),
         receipts: ReceiptKey([0; 32]),
         cache_bytes: 1 << 30,
-        checkpoint_patches: 4,
+        checkpoint_patches,
     };
     Arc::new(View::open(Arc::new(disk.clone()), "view", config).unwrap())
 }
@@ -121,6 +125,42 @@ fn a_crowded_file_is_read_again_at_the_cuts_of_earlier_reads() {
                 assert_eq!(Gist::of(&read), crowd.after_pack[pack][0], "seed {seed}, pack {pack} of {fed}");
             }
         }
+    }
+}
+
+/// A view that has just been opened, or given a shard, has no versions of what came before.
+#[tokio::test]
+async fn a_crowded_files_past_is_replayed_once_for_all_its_readers() {
+    const OLD: usize = 300;
+    for seed in 0..crate::seeds(3) {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let (mut crowd, disk) = (Crowd::new(random, OLD, 1000, 0), MemoryDisk::new(seed));
+        crowd.contest_large_file(8);
+        let follow = |view: &View, counts: std::ops::RangeInclusive<usize>| {
+            for fed in counts {
+                feed(view, &crowd.world, fed);
+                view.materialise(ALL).unwrap();
+            }
+        };
+        let view = open(&disk, &crowd.world);
+        follow(&view, 1..=random.gen_range(2..30));
+        view.commit().await.unwrap();
+        let view = open_with(&disk.after_power_loss(), &crowd.world, u32::MAX);
+        follow(&view, OLD..=crowd.world.packs.len());
+        let reduced =
+            || view.metrics().into_iter().find(|it| it.0 == "view_reduced_patches_total").unwrap().1;
+        let (mut packs, before) = (Vec::from_iter(0..OLD), reduced());
+        packs.shuffle(random);
+        for pack in packs {
+            let token =
+                Token { cluster: ClusterId(1), packs: Cut::from_iter([crowd.world.packs[pack].position]) };
+            let (target, snapshot) = (Target::File(crowd.busy[0]), view.at(&token).unwrap());
+            let (_, read) =
+                view.read(&target, &Gist::wanted(), Some(&snapshot), Effort::Full).unwrap().unwrap();
+            assert_eq!(Gist::of(&read), crowd.at_pack[pack][0], "seed {seed}, pack {pack}");
+        }
+        let each = (reduced() - before) / OLD as f64;
+        assert!(each < 25.0, "seed {seed}: {each} patches a read");
     }
 }
 

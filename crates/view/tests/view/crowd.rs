@@ -160,6 +160,25 @@ impl Crowd {
         Crowd { world, busy: busy.to_vec(), at_pack, after_pack }
     }
 
+    /// Adds so many packs, which have no gists. Each leaves a conflict open in the large file.
+    pub fn contest_large_file(&mut self, packs: u32) {
+        let (signer, mut writer) = (signer(&self.world.genesis), Writer::default());
+        writer.repository.add(&self.world.genesis).unwrap();
+        self.world.packs.iter().for_each(|pack| writer.take(pack));
+        let view = writer.read(self.busy[0]);
+        for number in 1..=packs {
+            let rival = |text| {
+                let mut draft = Draft::new();
+                draft.splice(&view, 100 * number..100 * number + 1, text).unwrap();
+                Vec::from_iter(draft.seal_unstaged(&signer, &About::default()).unwrap().operations().cloned())
+            };
+            let position = Position { stream: StreamId(8), number: number.into() };
+            let (ops, closure) =
+                (["one\n", "other\n"].map(rival).concat(), writer.cut.iter().chain([position]).collect());
+            self.world.packs.push(Written { position, rests_on: writer.cut.clone(), ops, closure });
+        }
+    }
+
     /// The busy files that have conflicts once so many packs are applied.
     pub fn conflicted(&self, count: usize) -> BTreeSet<FileId> {
         let files = self.busy.iter().zip(&self.after_pack[count - 1]);

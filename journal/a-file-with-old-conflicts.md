@@ -61,6 +61,30 @@ Over 500 µs of the difference is the load's check that regions agree, which rea
 **The cost of a hot edit has hardly fallen.** It is five calls and 95 kB, mostly dossiers, and no stage takes over a tenth. The file was not run at 1,000 a second with its decisions, for ten minutes, or from Python.
 A keep of a conflict that is older than all kept versions still takes about half a second, for its count.
 
+## Reads that are older than every version
+
+With that build, 24 machines held 30,000 a second for 11 minutes, and then the hot file's nodes fell behind. At minute 5 a third of their time was in replays from a checkpoint, for 26 to 54 reads of the past a second.
+Restoring the checkpoints was a sixteenth of that, so we take it that a few of those reads each added tens of thousands of links.
+
+We had guessed that an edit's own cut is far older in some streams than in others, or that versions were lost again. Neither showed on three nodes, with 300 edits a second to that file for 50 s and every such read printed.
+None of about 290 replayed, and no cut was over 1.3 s old. **So the fault was not reproduced under load**, and what follows is from the code and the profiles.
+
+- A node with a cache of 12 GB gave each kind of one file's versions about 35 MB, as its tracks were in 16 shards of 192 MB. A checkpoint makes a track anew, so we estimate that they went back 20 to 40 s.
+- Each author decides its held edits one after another. Once it is that far behind, each count replays, which puts it further behind. Nothing that was replayed was kept.
+- A reader looked for versions a second time with the file unlocked. It found none whenever the track was taking patches, and so could not add to the nearer one.
+
+| Change | Gain |
+|---|---|
+| A crowded file keeps what it replays from a checkpoint, with a version every 16 to 256 links. Readers of one stretch wait for one replay. | In a test with 300 packs, a read adds 13 to 17 patches where it added 74 to 90 |
+| Shards of tracks are 2 GB or more, and tracks get half of what a cache has beyond 4 GB | That node has about 540 MB for each kind. Not timed. |
+| A track of 16 MB keeps four times as many versions, for four times as long | Not timed |
+| A reader takes the versions once, under the lock | Not timed |
+
+Such a read still takes far more than a millisecond at 1,000 edits a second. A pack may rest on a cut that is a second old, so hundreds of links lie between what the cut has whole and its last pack, at 20 to 45 µs each.
+The first reader of a stretch still pays for its replay, and stretches that do not fit their room are replayed again.
+
+Three other nodes, with the same shards as each other, spent 27% of their time on making tracks again that had left the cache. We did not find out whose, or why they left.
+
 ## What was tried and dropped
 
 - **Old held edits out of memory.** It would have made checkpoints smaller, but digests and outlines need those records, and would read them from disk. It is in `73a9ef97`, and was not timed.

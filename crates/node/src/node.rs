@@ -70,7 +70,8 @@ impl Node {
             seed: random.r#gen(),
             is_new_disk,
         };
-        let store = Store::start_tuned(store, tuning.store)?;
+        let reread_bytes = tuning.store.reread_bytes.min(tuning.work_bytes / 16);
+        let store = Store::start_tuned(store, ogv_store::Tuning { reread_bytes, ..tuning.store })?;
         let membership = Arc::new(Membership::new(peers.clone(), store.clone(), disk.clone()));
         let mut fork = || StdRng::from_seed(random.r#gen());
 

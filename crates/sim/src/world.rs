@@ -123,6 +123,7 @@ impl World {
             store: ogv_store::Tuning {
                 run_bytes: pick([1, 1500, 128 << 10]) as usize,
                 cache_bytes: pick([0, 4000, 1 << 20]) as usize,
+                reread_bytes: [0, 4000, 1 << 20][(seed % 3) as usize],
                 fetch_bytes: pick([1000, 4000, 1 << 20]) as usize,
                 window_bytes: pick([2000, 1 << 20, 1 << 20]) as usize,
                 longest_gathering: Duration::from_millis(20),

@@ -62,8 +62,9 @@ pub struct Config {
 pub struct Tuning {
     /// Packs are compressed together until they come to this much.
     pub run_bytes: usize,
-    /// Decoded packs kept in memory.
+    /// Decoded packs kept in memory: the newest, and older ones while those are asked for.
     pub cache_bytes: usize,
+    pub reread_bytes: usize,
     /// Asked for in one call while catching up.
     pub fetch_bytes: usize,
     /// Own packs that are not saved yet; also what may wait for the disk, or for one peer.
@@ -79,8 +80,9 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            run_bytes: 128 << 10,
+            run_bytes: 64 << 10,
             cache_bytes: 16 << 20,
+            reread_bytes: 256 << 20,
             fetch_bytes: 4 << 20,
             window_bytes: 32 << 20,
             longest_gathering: Duration::from_millis(20),

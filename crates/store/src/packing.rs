@@ -61,7 +61,7 @@ impl Packer {
 
 fn encoder() -> Result<raw::Encoder<'static>> {
     let mut zstd = raw::Encoder::new(1)?;
-    for parameter in [CParameter::WindowLog(WINDOW_LOG), CParameter::HashLog(15), CParameter::ChainLog(14)] {
+    for parameter in [CParameter::WindowLog(WINDOW_LOG), CParameter::HashLog(15), CParameter::MinMatch(5)] {
         zstd.set_parameter(parameter)?;
     }
     Ok(zstd)
@@ -80,6 +80,11 @@ pub struct Unpacker {
 impl Unpacker {
     pub fn new(stream: StreamId) -> Self {
         Self { stream, zstd: None, next: None, followed: 0 }
+    }
+
+    /// A new one for `stream`, in the memory of this.
+    pub fn turn_to(self, stream: StreamId) -> Self {
+        Self { zstd: self.zstd, ..Self::new(stream) }
     }
 
     /// Whether it has seen all of the run before `record`.

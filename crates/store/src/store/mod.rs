@@ -54,6 +54,8 @@ pub struct Store {
     labels: Mutex<Labels>,
     logs: Mutex<BTreeMap<StreamId, OpenLog>>,
     disk_reads: Semaphore,
+    /// For those reads. Making one costs as much as a read.
+    unpackers: Mutex<Vec<Unpacker>>,
     unasked_repair: tokio::sync::Mutex<()>,
     changed: Notify,
     /// Own packs were synced or saved.
@@ -202,7 +204,8 @@ impl Store {
             started: Instant::now(),
             state: Mutex::new(state),
             packer: Mutex::new(Packer::after(Position { stream, number: 0 }, tuning.run_bytes)),
-            recent: Mutex::new(Recent::new(tuning.cache_bytes)),
+            recent: Mutex::new(Recent::new(tuning.cache_bytes, tuning.reread_bytes)),
+            unpackers: Mutex::default(),
             labels: Mutex::default(),
             logs: Mutex::default(),
             disk_reads: Semaphore::new(DISK_READS_AT_ONCE),

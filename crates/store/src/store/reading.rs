@@ -9,7 +9,7 @@ use ogv_disk::blocking;
 use tokio::time::{Instant, timeout_at};
 
 use super::driving::within;
-use super::{PATIENCE, Store, Trouble, count};
+use super::{DISK_READS_AT_ONCE, PATIENCE, Store, Trouble, count};
 use crate::log::Log;
 use crate::packing::Unpacker;
 use crate::recent::weight;
@@ -19,6 +19,8 @@ use crate::replica::Input;
 /// A walk reads this much first, which covers most runs, and then twice as much each time.
 const FIRST_READ: usize = 32 << 10;
 const LARGEST_READ: usize = 1 << 20;
+/// Whoever asks for more packs at once goes through a log, and will not come back to them.
+const MOST_REREAD: u64 = 128;
 const LARGEST_FETCH: usize = 16 << 20;
 const REPAIR_PATIENCE: Duration = Duration::from_secs(3);
 const REPAIR_REST: Duration = Duration::from_millis(100);
@@ -56,7 +58,7 @@ fn stop_if(done: bool) -> Result<ControlFlow<()>> {
 }
 
 impl Store {
-    /// A saved pack, if it is among the newest.
+    /// A saved pack, if it is among the newest or has just been read.
     pub fn in_memory(&self, at: Position) -> Option<Arc<Pack>> {
         let is_saved = self.state.lock().frontier.contains(at);
         self.recent.lock().get(at.stream, at.number..at.number + 1, 0).pop().filter(|_| is_saved)
@@ -113,19 +115,34 @@ impl Store {
         packs: Range<u64>,
         max_bytes: usize,
     ) -> Result<Walked<Arc<Pack>>> {
-        self.on_disk(stream, move |log, end| {
-            let (mut unpacker, mut found, mut bytes) = (Unpacker::new(stream), Vec::new(), 0);
-            let damage = walk(log, packs.start, end, |record| {
-                let pack = unpacker.unpack(&record)?;
-                if record.number >= packs.start {
-                    bytes += weight(&pack);
-                    found.push(pack);
+        let (first, is_few) = (packs.start, packs.end - packs.start <= MOST_REREAD);
+        let spare = self.unpackers.lock().pop();
+        let read = move |log: &Log, end| {
+            let mut unpacker = spare.map_or_else(|| Unpacker::new(stream), |it| it.turn_to(stream));
+            let (mut found, mut bytes) = (Vec::new(), 0);
+            let damage = walk(log, first, end, |record| {
+                let (pack, is_wanted) = (unpacker.unpack(&record)?, record.number >= first);
+                bytes += if is_wanted { weight(&pack) } else { 0 };
+                // With a damaged index, the walk may begin far back.
+                if record.starts_run() && record.number <= first {
+                    found.clear();
                 }
-                stop_if(!found.is_empty() && (bytes >= max_bytes || record.number + 1 >= packs.end))
+                found.push(pack);
+                stop_if(is_wanted && (bytes >= max_bytes || record.number + 1 >= packs.end))
             })?;
-            Ok((found, damage))
-        })
-        .await
+            Ok((found, damage, unpacker))
+        };
+        let (mut found, damage, unpacker) = self.on_disk(stream, read).await?;
+        let mut spares = self.unpackers.lock();
+        if spares.len() < DISK_READS_AT_ONCE {
+            spares.push(unpacker);
+        }
+        drop(spares);
+        if is_few {
+            self.recent.lock().add_reread(found.iter().cloned());
+        }
+        found.retain(|pack| pack.position.number >= first);
+        Ok((found, damage))
     }
 
     /// Synced records, saved or not. A peer never waits for a repair, which might be waiting for it.

@@ -49,7 +49,8 @@ async fn keep_catalog(store: Weak<Store>) {
     {
         timeout(period, due.notified()).await.ok();
         let Some(store) = store.upgrade() else { return };
-        let disk = store.disk.clone();
+        let (disk, unused) = (store.disk.clone(), store.recent.lock().tidy());
+        drop(unused);
         store.watch(Trouble::Gone, &blocking(move || Ok(disk.check_lasting()?)).await);
         store.watch(Trouble::Empty, &store.check_founded());
         let catalog = store.catalog();

@@ -69,6 +69,24 @@ async fn large_packs_come_back_from_a_real_disk_with_what_they_rest_on() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_run_is_unpacked_once_while_its_packs_are_asked_for_and_then_leaves_memory() {
+    let mut group = Group::stopped(5, layout(1, 0));
+    (group.tuning.run_bytes, group.tuning.cache_bytes, group.tuning.reread_bytes) = (1 << 20, 0, 1 << 20);
+    group.start(0);
+    group.settle().await;
+    let last = group.save(0, 40).await;
+    let at = |number| Position { number, ..last };
+    assert_eq!(group.store(0).in_memory(at(1)), None);
+
+    group.store(0).read(last.stream, 30..31, 1).await.unwrap();
+    for number in 1..=30 {
+        assert_eq!(group.store(0).in_memory(at(number)).unwrap().ops, group.written[&at(number)]);
+    }
+    tokio::time::sleep(3 * group.tuning.catalog_period).await;
+    assert_eq!(group.store(0).in_memory(at(1)), None);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_catalog_of_an_unknown_format_is_refused_and_a_damaged_one_is_not_needed() {
     let mut group = Group::new(3, 1, 0).await;
     let saved = group.save(0, 30).await;

@@ -113,6 +113,7 @@ impl Group {
         let tuning = Tuning {
             run_bytes: 300,
             cache_bytes: 1000,
+            reread_bytes: 0,
             fetch_bytes: 400,
             window_bytes: 20_000,
             longest_gathering: Duration::from_millis(20),

@@ -248,14 +248,23 @@ impl Files {
     }
 
     /// Puts a checkpoint in its chain, unless another has come first. A commit has all of it or none.
-    pub fn install(&self, Prepared { progress, previous, rows }: Prepared) -> Option<Progress> {
+    pub fn install(
+        &self,
+        Prepared { progress, previous, rows, slot, replaced }: Prepared,
+    ) -> Option<Progress> {
         let mut table = self.write();
         let chain = table.change(progress.id.ix).chain_mut(progress.id.kind);
-        (chain.head == previous).then(|| {
-            rows.into_iter().for_each(|key| self.storage.rows.put(key, &()));
-            chain.head = progress.head;
-            progress
-        })
+        // A reader may still have been at work on a file whose shard is lost.
+        let is_lost = progress.through > chain.tail
+            || self.storage.logs.is_discarded(progress.id.space(), progress.through);
+        if chain.head != previous || is_lost {
+            slot.inspect(|&slot| self.storage.stash.give_back(slot));
+            return None;
+        }
+        rows.into_iter().for_each(|key| self.storage.rows.put(key, &()));
+        replaced.into_iter().for_each(|slot| self.storage.stash.retire(slot));
+        chain.head = progress.head;
+        Some(progress)
     }
 
     /// The files of `shards` that are `wanted`.

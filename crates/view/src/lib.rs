@@ -77,7 +77,7 @@ pub use timeline::Snapshot;
 pub use trial::ENOUGH_RIVALS;
 
 /// A view in another format is rebuilt from the stores.
-pub const FORMAT: (u32, u32) = (35, ogv_reduce::CHECKPOINT_FORMAT);
+pub const FORMAT: (u32, u32) = (36, ogv_reduce::CHECKPOINT_FORMAT);
 
 #[derive(Clone)]
 pub struct Config {
@@ -463,7 +463,7 @@ impl View {
         self.operations.count()
     }
 
-    pub fn metrics(&self) -> [(&'static str, f64); 15] {
+    pub fn metrics(&self) -> [(&'static str, f64); 16] {
         let [(cached_files, image_bytes), (cached_tracks, track_bytes)] = self.contents.load();
         let [saved_images, saved_tracks] =
             self.chains.checkpoint_bytes.each_ref().map(|it| it.load(Ordering::Relaxed));
@@ -477,6 +477,7 @@ impl View {
             ("view_reduced_patches_total", self.chains.reduced_patches.load(Ordering::Relaxed) as f64),
             ("view_log_bytes", self.log_bytes() as f64),
             ("view_table_bytes", self.storage.table_bytes() as f64),
+            ("view_stash_bytes", self.storage.stash.bytes() as f64),
             ("view_checkpoint_bytes_total", (saved_images + saved_tracks) as f64),
             ("view_image_checkpoint_bytes_total", saved_images as f64),
             ("view_cache_bytes", (image_bytes + track_bytes) as f64),

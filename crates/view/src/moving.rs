@@ -3,10 +3,9 @@
 //! A view that gains shards is given its packs a second time, in the order that it applied them, and takes only what is
 //! for those shards. Once that has caught up, it serves them. One that loses shards stops at once, and clears up later.
 
-use ogv_core::{Cut, Position, Result, ShardSet};
+use ogv_core::{Cut, Position, Result, ShardSet, TrackKind};
 
 use crate::View;
-use crate::chain::Chain;
 use crate::conflicts::Stir;
 use crate::files::File;
 use crate::shards::{Gain, without};
@@ -105,9 +104,20 @@ impl View {
         let files = self.files_of(ShardSet::from_iter([shard]));
         self.digests.remove(&files)?;
         self.conflicts.remove(&files);
+        let in_stash = |ix| {
+            let file = self.files.get(ix);
+            let slots = self.chains.slots_in_use(file.track(ix, TrackKind::Content), &file.content, true)?;
+            Ok((ix, file.content.head, slots))
+        };
+        let files = files.into_iter().map(in_stash).collect::<Result<Vec<_>>>()?;
         let _applying = self.applying.lock();
-        for ix in files {
-            self.files.write().change(ix).content = Chain::default();
+        for (ix, head, slots) in files {
+            let mut table = self.files.write();
+            // A checkpoint that was installed meanwhile has retired them.
+            if std::mem::take(&mut table.change(ix).content).head == head {
+                slots.into_iter().for_each(|slot| self.storage.stash.retire(slot));
+            }
+            drop(table);
             self.contents.forget(ix);
             self.sieves.put(ix, None);
         }

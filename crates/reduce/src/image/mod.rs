@@ -191,6 +191,15 @@ impl Image {
         }
     }
 
+    /// The operations that have made its live gaps, ascending.
+    pub fn makers(&self) -> Vec<OpId> {
+        let mut makers =
+            Vec::from_iter(self.gaps.iter().map(|run| step::edit_at(self.source_at(run.edit)).op));
+        makers.sort_unstable();
+        makers.dedup();
+        makers
+    }
+
     /// An edit of this operation that has a live gap.
     fn maker_of(&self, op: OpId) -> Option<Known> {
         let mut makers = self.gaps.iter().map(|run| self.source_at(run.edit));

@@ -1,13 +1,16 @@
 //! A track's checkpoints: a backward chain of saved tracks and saved images, by ascending link.
+//!
+//! The newest makes a load quick, and those of the last minutes a read of the recent past. So most are in the stash, which
+//! uses their room again. The log keeps a few for good, which bound the work of reading any older cut.
 
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use ogv_core::{Result, codec};
+use ogv_core::{Result, codec, fail};
 use serde::{Deserialize, Serialize};
 
 use super::{Chain, Chains, Link, TrackId};
-use crate::storage::{Key, decode};
+use crate::storage::{Key, Owner, Slot, decode};
 use crate::timeline::{Snapshot, Tick};
 
 /// A checkpoint waits until the patches since the last take this many times its size, which bounds the
@@ -17,8 +20,12 @@ const PATCH_BYTES_PER_HEAD_BYTE: usize = 3;
 const MANY_PATCHES: u32 = 1024;
 /// An image waits for this many times as much. It spares no replay once any later patch needs the track.
 const IMAGE_WAIT: u32 = 2;
+/// One is kept for good once the patches since the last of those take this many times its size.
+const PATCH_BYTES_PER_KEPT_BYTE: usize = 12;
+/// Saving so many bytes of an image takes about as long as loading one link.
+const SAVED_BYTES_PER_LINK: usize = 1024;
 
-/// The state of a track after the link at `through`, which has `tick`. It is logged at `state`.
+/// The state of a track after the link at `through`, which has `tick`.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct Head {
     #[serde(skip)]
@@ -32,12 +39,30 @@ pub(super) struct Head {
     pub tick: Tick,
     /// No link since the checkpoint before is lower.
     lowest: u64,
-    state: u64,
+    state: Option<State>,
+    /// The bytes of the patches since the log last kept a checkpoint, and since it last kept a track.
+    unkept: [usize; 2],
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum State {
+    Kept(u64),
+    Stashed(Slot),
+}
+
+/// A checkpoint with what it has saved, as that is stored.
+pub(super) struct Saved {
+    pub head: Head,
+    state: Bytes,
 }
 
 impl Head {
     fn track(&self) -> u64 {
         if self.is_track { self.offset } else { self.previous_track }
+    }
+
+    fn slot(&self) -> Option<Slot> {
+        if let Some(State::Stashed(slot)) = self.state { Some(slot) } else { None }
     }
 }
 
@@ -77,18 +102,8 @@ impl Progress {
     }
 }
 
-/// A [`Progress`] without its track.
-pub(super) type Stashed = ([u64; 4], u32, [usize; 2]);
-
-impl Progress {
-    pub(super) fn stashed(&self) -> Stashed {
-        ([self.through, self.tick, self.head, self.lowest], self.patches, [self.bytes, self.head_bytes])
-    }
-
-    pub(super) fn unstashed(id: TrackId, stashed: Stashed) -> Self {
-        let ([through, tick, head, lowest], patches, [bytes, head_bytes]) = stashed;
-        Self { id, through, tick, head, patches, bytes, lowest, head_bytes }
-    }
+fn owner(id: TrackId, through: u64, is_track: bool) -> Owner {
+    (id.ix, through, (id.kind as u8) << 1 | u8::from(is_track))
 }
 
 /// A checkpoint that is in the log, and not yet in its chain.
@@ -97,6 +112,9 @@ pub struct Prepared {
     pub progress: Progress,
     pub previous: u64,
     pub rows: Vec<Key<'static>>,
+    /// Its own slot of the stash, and those of the checkpoints that it replaces.
+    pub slot: Option<Slot>,
+    pub replaced: Vec<Slot>,
 }
 
 impl Chains {
@@ -127,15 +145,39 @@ impl Chains {
         Ok((head, tail))
     }
 
-    /// That checkpoint if it is a track, and otherwise the newest before it that is.
-    pub(super) fn track_head(&self, id: TrackId, head: Head) -> Result<Head> {
-        if head.is_track { Ok(head) } else { self.head(id, head.previous_track) }
+    /// What `head` has saved, or else the newest checkpoint before it that is not gone. With `is_track`, only a track will do.
+    pub(super) fn saved(&self, id: TrackId, chain: &Chain, mut head: Head, is_track: bool) -> Result<Saved> {
+        loop {
+            if is_track && !head.is_track {
+                head = self.head(id, head.previous_track)?;
+            }
+            let state = match head.state {
+                None => Some(Bytes::new()),
+                Some(State::Kept(at)) => Some(self.storage.logs.read_long(id.space(), at)?),
+                Some(State::Stashed(slot)) => {
+                    self.storage.stash.get(slot, owner(id, head.through, head.is_track))
+                }
+            };
+            if let Some(state) = state {
+                return Ok(Saved { head, state });
+            }
+            if [chain.head, self.head(id, chain.head)?.track()].contains(&head.offset) {
+                fail!(Corrupt, "a checkpoint in the view's stash is damaged");
+            }
+            head = self.head(id, head.previous)?;
+        }
     }
 
-    /// What a checkpoint has saved, and where that stands.
-    pub(super) fn saved(&self, id: TrackId, head: &Head) -> Result<(Bytes, Progress)> {
-        let state = self.storage.logs.read(id.space(), head.state)?;
-        Ok((self.storage.compressor.expand(&state)?, Progress::from(id, head, state.len())))
+    /// Its state, and where that stands.
+    pub(super) fn expand(&self, id: TrackId, Saved { head, state }: &Saved) -> Result<(Bytes, Progress)> {
+        Ok((self.storage.compressor.expand(state)?, Progress::from(id, head, state.len())))
+    }
+
+    /// The slots of the checkpoints that no other has replaced. Unless `with_track`, that of a track is left out.
+    pub fn slots_in_use(&self, id: TrackId, chain: &Chain, with_track: bool) -> Result<Vec<Slot>> {
+        let last = self.head(id, chain.head)?;
+        let track = self.head(id, if with_track { last.track() } else { 0 })?;
+        Ok(last.slot().filter(|_| !last.is_track).into_iter().chain(track.slot()).collect())
     }
 
     /// The links of `chain`, newest first, less most of those that are above the height `highest`.
@@ -170,7 +212,13 @@ impl Chains {
         self.checkpoint_is_due(&Progress { patches, bytes, ..*progress })
     }
 
-    /// Logs what `save` gives: a state that has every link as far as `progress`, and the rows of what it has spilled.
+    /// Whether an image is worth saving sooner than that, for the sake of the next start.
+    pub fn image_is_stale(&self, progress: &Progress) -> bool {
+        progress.patches >= self.checkpoint_patches - self.checkpoint_patches / 3
+            && progress.patches as usize * SAVED_BYTES_PER_LINK >= progress.head_bytes
+    }
+
+    /// Stores what `save` gives: a state that has every link as far as `progress`, and the rows of what it has spilled.
     /// It does not if `chain` has a later checkpoint, or if a track did not grow from the newest that was saved.
     pub(super) fn prepare(
         &self,
@@ -186,10 +234,33 @@ impl Chains {
         }
         let ((state, rows), (previous, previous_track)) = (save(), (last.offset, last.track()));
         self.checkpoint_bytes[usize::from(is_track)].fetch_add(state.len() as u64, Ordering::Relaxed);
-        let at = logs.append(id.space(), &[&state]);
-        let mut head =
-            Head { offset: 0, previous, previous_track, is_track, through, tick, lowest, state: at };
+        let replaced = self.slots_in_use(id, chain, is_track)?;
+        let (kind, mut unkept) = (usize::from(is_track), last.unkept);
+        unkept[kind] += progress.bytes;
+        let is_kept = unkept[kind] >= PATCH_BYTES_PER_KEPT_BYTE * state.len();
+        let slot = (!is_kept).then(|| self.storage.stash.put(owner(id, through, is_track), &state)).flatten();
+        let stored = slot.map(State::Stashed).unwrap_or_else(|| {
+            unkept[..=kind].fill(0);
+            State::Kept(logs.append(id.space(), &[&state]))
+        });
+        let mut head = Head {
+            offset: 0,
+            previous,
+            previous_track,
+            is_track,
+            through,
+            tick,
+            lowest,
+            state: Some(stored),
+            unkept,
+        };
         head.offset = logs.append(id.space(), &[&codec::encode(&head)]);
-        Ok(Some(Prepared { progress: Progress::from(id, &head, state.len()), previous, rows }))
+        Ok(Some(Prepared {
+            progress: Progress::from(id, &head, state.len()),
+            previous,
+            rows,
+            slot,
+            replaced,
+        }))
     }
 }

@@ -1,9 +1,9 @@
 //! Bringing a file's image along the chain of its content.
 
-use ogv_core::{Patch, Result, codec};
+use ogv_core::{OpId, Patch, Result, codec};
 use ogv_reduce::{FirstName, Image, Outset};
 
-use super::checkpoint::Head;
+use super::checkpoint::{Head, Saved};
 use super::record::with_edits;
 use super::{Chain, Chains, Changes, Link, Prepared, Progress, Reduced, TrackId};
 use crate::storage::{decode, noted};
@@ -13,6 +13,15 @@ use crate::timeline::Snapshot;
 pub struct Imaged {
     pub image: Image,
     pub progress: Progress,
+    /// From its checkpoint, until it takes links: those of the operations that made its gaps. The next patches name
+    /// their parents by these, and each would else be a read of the disk.
+    makers: Box<[(u64, OpId)]>,
+}
+
+impl Imaged {
+    fn new(image: Image, progress: Progress) -> Self {
+        Self { image, progress, makers: Box::default() }
+    }
 }
 
 /// The links that an image has not taken, with the patch of the first if that was looked at.
@@ -41,18 +50,18 @@ impl Chains {
             return Ok(None);
         }
         links.reverse();
-        self.begin_image(id, &head, links).map(Some)
+        let begun = self.begin_image(id, &self.saved(id, chain, head, false)?, links)?;
+        begun.imaged.makers.iter().for_each(|&(offset, op)| self.recent.note(id, &[op], offset));
+        Ok(Some(begun))
     }
 
-    fn begin_image(&self, id: TrackId, head: &Head, mut links: Vec<Link>) -> Result<Begun> {
+    fn begin_image(&self, id: TrackId, saved: &Saved, mut links: Vec<Link>) -> Result<Begun> {
+        let head = &saved.head;
         if !head.is_track {
-            let (state, progress) = self.saved(id, head)?;
-            return Ok(Begun {
-                imaged: Imaged { image: decode(&state)?, progress },
-                links,
-                track: None,
-                name: None,
-            });
+            let (state, progress) = self.expand(id, saved)?;
+            let (image, offsets): (Image, Vec<u64>) = decode(&state)?;
+            let makers = offsets.into_iter().zip(image.makers()).filter(|(offset, _)| *offset != 0).collect();
+            return Ok(Begun { imaged: Imaged { image, progress, makers }, links, track: None, name: None });
         }
         let first = (head.offset == 0 && !links.is_empty()).then(|| links.remove(0));
         if let Some((imaged, name)) =
@@ -60,10 +69,10 @@ impl Chains {
         {
             return Ok(Begun { imaged, links, track: None, name });
         }
-        let mut reduced = self.restore(id, head)?;
+        let mut reduced = self.restore(id, saved)?;
         self.add(&mut reduced, first.as_slice(), None, None, &mut None)?;
         let (image, progress) = (Image::of(&reduced.track, &self.archive(&reduced))?, reduced.progress);
-        Ok(Begun { imaged: Imaged { image, progress }, links, track: Some(Box::new(reduced)), name: None })
+        Ok(Begun { imaged: Imaged::new(image, progress), links, track: Some(Box::new(reduced)), name: None })
     }
 
     /// The file after the first link of its content, unless that takes a track.
@@ -79,12 +88,13 @@ impl Chains {
         };
         let mut progress = Progress::from(id, empty, 0);
         progress.pass(link);
-        Ok(Some((Imaged { image, progress }, name)))
+        Ok(Some((Imaged::new(image, progress), name)))
     }
 
     /// Adds links for as long as the image can take them by itself.
     pub fn add_to_image<'a>(&self, imaged: &mut Imaged, links: &'a [Link]) -> Result<Option<Refused<'a>>> {
         let (id, mut decoder) = (imaged.progress.id, self.decoder(imaged.progress.id));
+        decoder.know(std::mem::take(&mut imaged.makers));
         for (at, link) in links.iter().enumerate() {
             let patch = self.patch(id, link, &mut decoder)?;
             // Its changes are only those of pending claims, which no index has.
@@ -112,17 +122,26 @@ impl Chains {
     /// The image as it was at `snapshot`, unless that takes a track or a track is quicker.
     pub fn image_at(&self, id: TrackId, chain: &Chain, snapshot: &Snapshot) -> Result<Option<Image>> {
         let (head, tail) = self.head_at(id, chain, snapshot)?;
-        if head.is_track && head.offset != 0 {
-            return Ok(None);
-        }
-        let Begun { mut imaged, links, .. } =
-            self.begin_image(id, &head, self.links_between(id, head.through, tail, Some(snapshot))?)?;
+        let suits = |head: &Head| !head.is_track || head.offset == 0;
+        let saved = suits(&head).then(|| self.saved(id, chain, head, false)).transpose()?;
+        let Some(saved) = saved.filter(|it| suits(&it.head)) else { return Ok(None) };
+        let links = self.links_between(id, saved.head.through, tail, Some(snapshot))?;
+        let Begun { mut imaged, links, .. } = self.begin_image(id, &saved, links)?;
         Ok(self.add_to_image(&mut imaged, &links)?.is_none().then_some(imaged.image))
     }
 
     pub fn prepare_image(&self, imaged: &Imaged, chain: &Chain) -> Result<Option<Prepared>> {
         self.prepare(&imaged.progress, chain, false, || {
-            (self.storage.compressor.compress(codec::encode(&imaged.image)), Vec::new())
+            let Progress { id, through, .. } = imaged.progress;
+            let link_of = |op| {
+                self.recent
+                    .find(id, &[op])
+                    .filter(|&at| at <= through && !self.storage.logs.is_discarded(id.space(), at))
+            };
+            let offsets =
+                Vec::from_iter(imaged.image.makers().into_iter().map(|op| link_of(op).unwrap_or(0)));
+            let state = codec::append(&(&imaged.image, offsets), Vec::with_capacity(imaged.image.weight()));
+            (self.storage.compressor.compress(state), Vec::new())
         })
     }
 }

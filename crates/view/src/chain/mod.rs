@@ -8,7 +8,6 @@ mod names;
 mod recent;
 mod record;
 mod replay;
-mod stashed;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -52,7 +51,7 @@ pub struct TrackId {
 }
 
 impl TrackId {
-    fn space(&self) -> Space {
+    pub fn space(&self) -> Space {
         match self.kind {
             TrackKind::Name => Space::NAMES,
             TrackKind::Content => Space::of(Shard::of_file(self.file)),

@@ -5,7 +5,8 @@ use ogv_core::{
     Age, Edit, EditId, Entry, Format, Manner, OpId, Patch, Result, Role, Step, codec, error, fail,
 };
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
+use serde::de::{SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
 use super::TrackId;
@@ -30,7 +31,7 @@ pub fn with_edits(head: Patch, edits: &[u8], compressor: &Compressor) -> Result<
 }
 
 /// An operation, as a record of some track names it.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 enum Named {
     /// The one that created the file.
     Creator,
@@ -39,6 +40,45 @@ enum Named {
     At(i64),
     /// The attempt that came with that one.
     AttemptAt(i64),
+}
+
+/// One number, whose lowest two bits tell the kinds apart, and then the id if it has one. A patch has five of these.
+impl Serialize for Named {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        match *self {
+            Named::Creator => (0_i64,).serialize(out),
+            Named::Id(op) => (1_i64, op).serialize(out),
+            Named::At(back) => (back << 2 | 2,).serialize(out),
+            Named::AttemptAt(back) => (back << 2 | 3,).serialize(out),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Named {
+    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        input.deserialize_tuple(2, NamedVisitor)
+    }
+}
+
+struct NamedVisitor;
+
+impl<'de> Visitor<'de> for NamedVisitor {
+    type Value = Named;
+
+    fn expecting(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        out.write_str("an operation")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Named, A::Error> {
+        let cut_short = || serde::de::Error::custom("the name of an operation is cut short");
+        let number: i64 = fields.next_element()?.ok_or_else(cut_short)?;
+        Ok(match number & 3 {
+            0 => Named::Creator,
+            1 => Named::Id(fields.next_element()?.ok_or_else(cut_short)?),
+            2 => Named::At(number >> 2),
+            _ => Named::AttemptAt(number >> 2),
+        })
+    }
 }
 
 /// A [`Role`], without what the rest of its record says.
@@ -162,6 +202,11 @@ pub struct Decoder<'a> {
 impl<'a> Decoder<'a> {
     pub(super) fn new(storage: &'a Storage, id: TrackId) -> Self {
         Self { storage, id, known: Default::default(), attempts: Default::default() }
+    }
+
+    /// Tells it the operations of the links at these offsets.
+    pub(super) fn know(&mut self, links: impl IntoIterator<Item = (u64, OpId)>) {
+        self.known.extend(links);
     }
 
     /// A patch's record, and what follows that.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ogv_core::{OpId, Patch, Receipt, Result, Role, Source, Step, TrackKind};
 use ogv_reduce::{ConflictChange, Image, Recent, Track};
 
-use super::checkpoint::Head;
+use super::checkpoint::Saved;
 use super::{Chain, Chains, Link, Prepared, Progress, TrackId};
 use crate::timeline::{Snapshot, Tick};
 
@@ -70,7 +70,8 @@ impl Chains {
 
     /// The track with the links of `chain` up to the one at `tail`.
     pub fn reduce(&self, id: TrackId, chain: &Chain, tail: u64) -> Result<Reduced> {
-        let mut reduced = self.restore(id, &self.head_by(id, chain, tail, true)?)?;
+        let mut reduced =
+            self.restore(id, &self.saved(id, chain, self.head_by(id, chain, tail, true)?, true)?)?;
         self.advance(&mut reduced, tail, &mut None)?;
         Ok(reduced)
     }
@@ -109,7 +110,7 @@ impl Chains {
     /// up to the oldest checkpoint beyond it.
     pub fn reduce_at(&self, id: TrackId, chain: &Chain, snapshot: &Snapshot) -> Result<Reduced> {
         let (head, tail) = self.head_at(id, chain, snapshot)?;
-        let mut reduced = self.restore(id, &self.track_head(id, head)?)?;
+        let mut reduced = self.restore(id, &self.saved(id, chain, head, true)?)?;
         let links = self.links_between(id, reduced.progress.through, tail, Some(snapshot))?;
         self.add(&mut reduced, &links, None, None, &mut None)?;
         Ok(reduced)
@@ -158,14 +159,14 @@ impl Chains {
             .collect())
     }
 
-    pub(super) fn restore(&self, id: TrackId, head: &Head) -> Result<Reduced> {
-        if head.offset == 0 {
+    pub(super) fn restore(&self, id: TrackId, saved: &Saved) -> Result<Reduced> {
+        if saved.head.offset == 0 {
             return Ok(Reduced {
                 track: Track::new(id.file, id.kind),
-                progress: Progress::from(id, head, 0),
+                progress: Progress::from(id, &saved.head, 0),
             });
         }
-        let (state, progress) = self.saved(id, head)?;
+        let (state, progress) = self.expand(id, saved)?;
         Ok(Reduced { track: Track::restore(&state)?, progress })
     }
 

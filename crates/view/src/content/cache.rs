@@ -23,6 +23,10 @@ pub struct Loaded {
     pub content: Imaged,
     /// Since the index of conflicts last took them.
     pub changes: Changes,
+    /// How many patches the view had reduced when this was loaded, or its content last saved.
+    pub saved_at: u64,
+    /// Whether a link since then has taken its track, so that loading it would too.
+    pub has_needed_track: bool,
     /// Its [state](Loaded::state) when it was last weighed.
     pub weighed: Option<(u64, u64, bool)>,
 }

@@ -1,6 +1,7 @@
 //! Keeping a file in memory up to date. Its image takes what it can, and its track is brought along only for the rest.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use ogv_core::{Result, TrackKind};
 
@@ -18,9 +19,12 @@ const QUICK_LINKS: usize = 16;
 const QUICK_LOAD_LINKS: usize = 8;
 /// With so many conflicts open, a file's track is needed again at once, so it takes every patch as that comes.
 const CROWDED: u32 = 4;
-/// A file is stashed once loading it has taken so many links, each of which may be a read of the disk. One change
-/// brings four, and must not cost a page.
-const STASHED_LINKS: usize = 5;
+/// A file that may leave memory is saved once loading it has taken so many links, each of which may be a read of the
+/// disk. One change brings two, and must not cost a write.
+const SAVED_LINKS: usize = 5;
+/// For the sake of the next start, a file is saved at most once while so many patches are reduced for each in memory. Busy
+/// files are few, and so are soon loaded whatever each takes.
+const PATCHES_PER_FILE_BETWEEN_SAVES: u64 = 2;
 
 impl Contents {
     /// Brings `loaded` to the ends of the chains of `file`, unless that takes more than `effort`.
@@ -42,10 +46,10 @@ impl Contents {
         };
         let current = loaded.as_mut().expect("it is loaded");
         let is_done = self.move_on(current, file, &links, effort).inspect_err(|_| *loaded = None)?;
-        if let Some(current) = loaded.as_ref().filter(|_| effort == Effort::Full && replayed >= STASHED_LINKS)
+        if let Some(current) = loaded.as_mut().filter(|_| effort == Effort::Full && replayed >= SAVED_LINKS)
             && self.may_leave(current)
         {
-            self.chains.stash(&current.names, &current.content);
+            self.save_image(current, &file.content)?;
         }
         Ok(loaded.as_mut().filter(|_| is_done))
     }
@@ -61,18 +65,13 @@ impl Contents {
         self.chains.links_between(id, through, file.content.tail, None)
     }
 
-    /// Also gives the links that its content lacks, and how many links the stash would have saved.
+    /// Also gives the links that its content lacks, and how many links a checkpoint of its image would have spared.
     fn read_in(&self, ix: FileIx, file: &File, effort: Effort) -> Result<Option<(Loaded, Vec<Link>, usize)>> {
         let (names, content) = (file.track(ix, TrackKind::Name), file.track(ix, TrackKind::Content));
-        let new =
-            |names, content| Loaded { names, earlier_names: None, content, changes: None, weighed: None };
-        if let Some((names, content)) = self.chains.unstash((names, &file.names), (content, &file.content)) {
-            let loaded = new(names, content);
-            let links = self.links_after(&loaded, file)?;
-            let replayed = links.len() + usize::from(loaded.names.through() != file.names.tail);
-            return Ok(Some((loaded, links, replayed)));
-        }
-        if effort == Effort::Quick && usize::from(file.content_links) > QUICK_LOAD_LINKS {
+        if effort == Effort::Quick
+            && file.content.head == 0
+            && usize::from(file.content_links) > QUICK_LOAD_LINKS
+        {
             return Ok(None);
         }
         let most_links = (effort == Effort::Quick).then_some(QUICK_LOAD_LINKS);
@@ -88,14 +87,23 @@ impl Contents {
             }
             name => self.chains.load_names(names, &file.names, name)?,
         };
-        let mut replayed =
-            links.len() + names.track().map_or(0, |it| it.progress.patches.saturating_sub(1) as usize);
+        let mut replayed = links.len();
         // One that has only made the image of a new file is as quickly made again.
         if let Some(restored) = track.filter(|it| it.progress.head != 0) {
             self.keep_track(ix, Tracked::new(*restored));
-            replayed += STASHED_LINKS;
+            replayed += SAVED_LINKS;
         }
-        Ok(Some((new(names, imaged), links, replayed)))
+        let saved_at = self.reduced_patches();
+        let loaded = Loaded {
+            names,
+            earlier_names: None,
+            content: imaged,
+            changes: None,
+            saved_at,
+            has_needed_track: false,
+            weighed: None,
+        };
+        Ok(Some((loaded, links, replayed)))
     }
 
     /// The track of the names that `loaded` has.
@@ -109,9 +117,31 @@ impl Contents {
         Ok(track)
     }
 
-    pub(super) fn checkpoint_is_due(&self, Loaded { names, content, .. }: &Loaded) -> bool {
+    fn reduced_patches(&self) -> u64 {
+        self.chains.reduced_patches.load(Ordering::Relaxed)
+    }
+
+    fn image_is_due(&self, Loaded { content, saved_at, has_needed_track, .. }: &Loaded) -> bool {
+        let is_slow_to_load = self.chains.image_is_stale(&content.progress)
+            || *has_needed_track && content.image.open_conflicts() == 0;
+        let wait = || PATCHES_PER_FILE_BETWEEN_SAVES * self.images.len() as u64;
         self.chains.image_is_due(&content.progress)
-            || names.track().is_some_and(|it| self.chains.checkpoint_is_due(&it.progress))
+            || is_slow_to_load && self.reduced_patches() - saved_at >= wait()
+    }
+
+    fn save_image(&self, loaded: &mut Loaded, chain: &Chain) -> Result<()> {
+        if let Some(saved) =
+            self.chains.prepare_image(&loaded.content, chain)?.and_then(|it| self.files.install(it))
+        {
+            (loaded.content.progress, loaded.saved_at) = (saved, self.reduced_patches());
+            loaded.has_needed_track = false;
+        }
+        Ok(())
+    }
+
+    pub(super) fn checkpoint_is_due(&self, loaded: &Loaded) -> bool {
+        self.image_is_due(loaded)
+            || loaded.names.track().is_some_and(|it| self.chains.checkpoint_is_due(&it.progress))
     }
 
     /// After an error, `loaded` must be thrown away.
@@ -156,6 +186,7 @@ impl Contents {
             return Ok(false);
         };
         self.contested.lock().insert(loaded.content.progress.id.ix);
+        loaded.has_needed_track = true;
         tracked.is_crowded = loaded.content.image.open_conflicts() >= CROWDED;
         let room = self.room_for_versions(&tracked);
         if tracked.is_crowded && tracked.current.track.weight() >= HEAVY_TRACK {
@@ -270,14 +301,7 @@ impl Contents {
                 drop(guard);
                 self.checkpoint_track(&cached, Arc::unwrap_or_clone(track), &file.content)
             }
-            None if chains.image_is_due(&loaded.content.progress) => {
-                let prepared = chains.prepare_image(&loaded.content, &file.content)?;
-                prepared
-                    .and_then(|it| self.files.install(it))
-                    .into_iter()
-                    .for_each(|saved| loaded.content.progress = saved);
-                Ok(())
-            }
+            _ if self.image_is_due(loaded) => self.save_image(loaded, &file.content),
             _ => Ok(()),
         }
     }

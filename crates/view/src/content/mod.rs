@@ -107,7 +107,7 @@ pub struct Contents {
     images: Images,
     tracks: Tracks,
     /// The files whose content has needed its track since the index of conflicts last asked. A file may leave the
-    /// cache before then, and come back from a stash or a checkpoint that does not show it.
+    /// cache before then, and come back from a checkpoint that does not show it.
     contested: Mutex<FxHashSet<FileIx>>,
     cache_bytes: u64,
     loads: Loads,
@@ -170,7 +170,6 @@ impl Contents {
     pub fn forget(&self, ix: FileIx) {
         self.images.remove(ix);
         self.tracks.remove(&ix);
-        self.chains.drop_stashed(ix);
     }
 
     fn cached(&self, ix: FileIx, effort: Effort) -> Cached {

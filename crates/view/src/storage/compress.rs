@@ -20,8 +20,14 @@ const ZSTD: u8 = 1;
 const LEVEL: i32 = 1;
 /// How a frame starts that decompression passes over. Its length follows.
 const SKIPPABLE: [u8; 4] = 0x184d_2a50_u32.to_le_bytes();
+/// How a frame starts that states no size and names no dictionary, and has a window of 128 KiB.
+const FRAME_START: [u8; 6] = [0x28, 0xb5, 0x2f, 0xfd, 0, 0x38];
+/// The lowest of the three bytes before a block, if that is compressed and the last. Its length is in the other bits.
+const LAST_BLOCK: u32 = 0b101;
 /// A shorter record gains too little.
 const WORTH_TRYING: usize = 100;
+/// The same with a dictionary.
+const WORTH_TRYING_WITH_DICTIONARY: usize = 40;
 /// A longer one gains little from a dictionary, so its sender compresses it.
 const LONG: usize = 4096;
 /// A dictionary is learnt as the logs pass each of these sizes, so that it follows what is written now.
@@ -45,7 +51,7 @@ pub struct Compressor {
 /// As the edits of a patch travel to a view. If that takes a frame, `note` is given the bytes and the frame, and what it
 /// says [stays with](noted) that.
 pub fn with_note(bytes: Vec<u8>, note: impl FnOnce(&[u8], &[u8]) -> Option<Vec<u8>>) -> Bytes {
-    let Some(mut sent) = compressed(&bytes, LONG, None) else { return uncompressed(bytes).into() };
+    let Some(mut sent) = compressed(&bytes, LONG) else { return uncompressed(bytes).into() };
     let end = sent.len() - 1;
     if let Some(note) = note(&bytes, &sent[..end]) {
         sent.splice(end..end, [&SKIPPABLE, &(note.len() as u32).to_le_bytes(), &note[..]].concat());
@@ -74,14 +80,33 @@ pub fn expanded_size(sent: &[u8]) -> u64 {
 }
 
 /// `None` unless it is shorter so.
-fn compressed(bytes: &[u8], shortest: usize, dictionary: Option<(u8, &CDict)>) -> Option<Vec<u8>> {
+fn compressed(bytes: &[u8], shortest: usize) -> Option<Vec<u8>> {
     let mut out = (bytes.len() >= shortest).then(|| Vec::with_capacity(compress_bound(bytes.len()) + 1))?;
-    let done = COMPRESSOR.with_borrow_mut(|zstd| match dictionary {
-        Some((_, dictionary)) => zstd.compress_using_cdict(&mut out, bytes, dictionary),
-        None => zstd.compress(&mut out, bytes, LEVEL),
-    });
-    out.push(dictionary.map_or(ZSTD, |(number, _)| number));
+    let done = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(&mut out, bytes, LEVEL));
+    out.push(ZSTD);
     (done.expect("the buffer is large enough") < bytes.len()).then_some(out)
+}
+
+/// The one block of a short record's frame. The ten bytes before it would be a twenty-fifth of the whole.
+fn block_of(bytes: &[u8], dictionary: &CDict) -> Option<Vec<u8>> {
+    let mut frame = Vec::with_capacity(compress_bound(bytes.len()));
+    let done = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress_using_cdict(&mut frame, bytes, dictionary));
+    let start = FRAME_START.len() + usize::from(bytes.len() >= 256);
+    let length = done.expect("the buffer is large enough").checked_sub(start + 3)?;
+    let is_one_block = frame.drain(..start + 3).as_slice()[start..] == block_header(length);
+    is_one_block.then_some(frame)
+}
+
+fn block_header(length: usize) -> [u8; 3] {
+    let [header @ .., _] = ((length as u32) << 3 | LAST_BLOCK).to_le_bytes();
+    header
+}
+
+fn expand_block(block: &[u8], dictionary: &DDict) -> Option<Vec<u8>> {
+    let (frame, mut bytes) =
+        ([&FRAME_START[..], &block_header(block.len()), block].concat(), Vec::with_capacity(LONG));
+    DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress_using_ddict(&mut bytes, &frame, dictionary)).ok()?;
+    Some(bytes)
 }
 
 impl Compressor {
@@ -102,12 +127,14 @@ impl Compressor {
 
     /// For what is not like a patch.
     pub fn compress(&self, bytes: Vec<u8>) -> Vec<u8> {
-        compressed(&bytes, WORTH_TRYING, None).unwrap_or_else(|| uncompressed(bytes))
+        compressed(&bytes, WORTH_TRYING).unwrap_or_else(|| uncompressed(bytes))
     }
 
     /// Finishes what [`with_note`] began, unless that is best left as it is.
     pub fn compress_sent(&self, sent: &[u8]) -> Option<Vec<u8>> {
-        let ([edits @ .., PLAIN], WORTH_TRYING..=LONG) = (sent, sent.len()) else { return None };
+        let ([edits @ .., PLAIN], WORTH_TRYING_WITH_DICTIONARY..=LONG) = (sent, sent.len()) else {
+            return None;
+        };
         if self.is_sampling.load(Relaxed)
             && let (samples, lengths) = &mut *self.samples.lock()
             && samples.len() < SAMPLE_BYTES
@@ -117,7 +144,10 @@ impl Compressor {
         }
         let numbered =
             (ZSTD + 1..).zip(&self.dictionaries).map_while(|(number, it)| Some((number, &it.get()?.0)));
-        compressed(edits, WORTH_TRYING, numbered.last())
+        let Some((number, dictionary)) = numbered.last() else { return compressed(edits, WORTH_TRYING) };
+        let mut block = block_of(edits, dictionary)?;
+        block.push(number);
+        Some(block)
     }
 
     pub fn expand(&self, stored: &Bytes) -> Result<Bytes> {
@@ -130,18 +160,18 @@ impl Compressor {
     pub fn expanded<'a>(&self, stored: &'a [u8]) -> Result<Cow<'a, [u8]>> {
         let expand = || {
             let (&how, body) = stored.split_last()?;
-            if how == PLAIN {
-                return Some(body.into());
-            }
-            let mut bytes = Vec::with_capacity(get_frame_content_size(body).ok()?? as usize);
-            let done = DECOMPRESSOR.with_borrow_mut(|zstd| match (how - ZSTD).checked_sub(1) {
-                Some(index) => {
-                    let (_, dictionary) = self.dictionaries.get(usize::from(index))?.get()?;
-                    zstd.decompress_using_ddict(&mut bytes, body, dictionary).ok()
+            match how {
+                PLAIN => Some(body.into()),
+                ZSTD => {
+                    let mut bytes = Vec::with_capacity(get_frame_content_size(body).ok()?? as usize);
+                    DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(&mut bytes, body)).ok()?;
+                    Some(bytes.into())
                 }
-                None => zstd.decompress(&mut bytes, body).ok(),
-            });
-            done.map(|_| bytes.into())
+                number => {
+                    let (_, dictionary) = self.dictionaries.get(usize::from(number - ZSTD - 1))?.get()?;
+                    expand_block(body, dictionary).map(Cow::Owned)
+                }
+            }
         };
         expand().map_or_else(|| fail!(Corrupt, "a record of the view cannot be decompressed"), Ok)
     }
@@ -179,10 +209,11 @@ mod tests {
     fn a_dictionary_that_could_not_be_learnt_is_empty_and_works() {
         let (storage, _) = Storage::open::<()>(Arc::new(ogv_disk::MemoryDisk::new(1)), "view", 0).unwrap();
         storage.compressor.learn();
-        for length in [WORTH_TRYING, LONG - 1] {
-            let small = storage.compressor.compress_sent(&with_note(vec![7; length], |_, _| None)).unwrap();
+        for length in WORTH_TRYING..LONG {
+            let text = Vec::from_iter(b"a line\n".iter().copied().cycle().take(length));
+            let small = storage.compressor.compress_sent(&with_note(text.clone(), |_, _| None)).unwrap();
             assert_eq!(small.last(), Some(&(ZSTD + 1)));
-            assert_eq!(storage.compressor.expanded(&small).unwrap(), vec![7; length]);
+            assert_eq!(storage.compressor.expanded(&small).unwrap(), text);
         }
     }
 }

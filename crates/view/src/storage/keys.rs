@@ -73,6 +73,8 @@ pub enum Key<'a> {
     Ousted(FileIx, OpId),
     /// That a file has claimed this path at some time.
     Path(&'a [u8], FileIx),
+    /// That the slot of the stash at this sector has a value that has been replaced, or none.
+    Retired(u64),
     /// That some key is revoked.
     Revocations,
     /// The edits of a staged part, a part or a claim.
@@ -122,6 +124,7 @@ impl Key<'_> {
             Key::Holder(key) => join(&[b"k", &key.0]),
             Key::Listed(kind, name, op) => join(&[&[b'G', kind], &name, &op.0]),
             Key::Number(kind, id) => join(&[b"N", &kind, id]),
+            Key::Retired(sector) => join(&[b"r", &sector.to_be_bytes()]),
             Key::Revocations => join(&[b"R"]),
             Key::History(kind, term) => join(&[&[0x80 | (kind - b'a') << 2], term]),
             Key::Lasting(sponsor, end, op) => join(&[b"E", &sponsor, &end.to_be_bytes(), &op.0]),

@@ -1,4 +1,4 @@
-//! What a view keeps on disk: logs and a table, which are committed together. It knows nothing of files or cuts.
+//! What a view keeps on disk: logs, a table and a stash, which are committed together. It knows nothing of files or cuts.
 
 mod compress;
 pub mod keys;
@@ -23,12 +23,15 @@ pub use rows::Rows;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use stash::Stash;
+pub use stash::{Owner, Slot};
 use table::Table;
 
 /// Whoever appends writes the logs out past this. Upkeep does so long before.
 const BUFFER_BYTES: usize = 16 << 20;
 /// A view that cannot write goes on in memory, until its logs take half as much as its caches may, or this.
 const MOST_UNWRITTEN: usize = 256 << 20;
+/// Checkpoints that have been replaced may take this part of that much disk. At the peak that is those of several minutes.
+const RETIRED_SHARE: u64 = 16;
 
 pub struct Storage {
     pub logs: Logs,
@@ -69,18 +72,19 @@ impl Storage {
         cache_bytes: u64,
     ) -> Result<(Storage, Option<M>)> {
         let file = disk.open(&format!("{directory}/log"))?;
-        let stash = Stash::new(disk.open(&format!("{directory}/stash"))?)?;
+        let stash = disk.open(&format!("{directory}/stash"))?;
         let rows = Rows(Arc::new(Table::open(disk, format!("{directory}/table"), keys::filtered)?));
-        let (ends, manifest) = rows.get::<(Ends, M)>(Key::Manifest)?.unzip();
+        let (ends, manifest) = rows.get::<((Ends, u64), M)>(Key::Manifest)?.unzip();
+        let (ends, sectors) = ends.unwrap_or_default();
         let storage = Storage {
-            logs: Logs::open(file, &ends.unwrap_or_default(), rows.all(Key::Extent(Space::NAMES, 0))?)?,
+            logs: Logs::open(file, &ends, rows.all(Key::Extent(Space::NAMES, 0))?)?,
             compressor: Compressor::load(&rows)?,
             authors: Numbers::load(&rows, Key::Author)?,
             streams: Numbers::load(&rows, Key::Stream)?,
             most_unwritten: (cache_bytes as usize / 2).clamp(BUFFER_BYTES, MOST_UNWRITTEN),
             is_broken: AtomicBool::new(false),
+            stash: Stash::open(stash, &rows, sectors, cache_bytes / RETIRED_SHARE)?,
             rows,
-            stash,
         };
         Ok((storage, manifest))
     }
@@ -123,7 +127,7 @@ impl Storage {
     pub fn freeze(&self, manifest: &impl Serialize) {
         let (ends, extents) = self.logs.report();
         extents.iter().for_each(|extent| self.rows.put(Key::Extent(extent.space, extent.index), extent));
-        self.rows.put(Key::Manifest, &(ends, manifest));
+        self.rows.put(Key::Manifest, &((ends, self.stash.report()), manifest));
         self.rows.0.freeze();
     }
 
@@ -143,8 +147,10 @@ impl Storage {
     /// Makes what was set aside durable. Unless a failure breaks the storage, the next commit makes up for it.
     pub async fn commit(self: &Arc<Self>) -> Result<()> {
         self.sync().await?;
+        self.stash.sync().await.inspect_err(|_| self.break_off())?;
         self.check()?;
         self.rows.0.commit().await?;
+        self.stash.free();
         let storage = self.clone();
         blocking(move || storage.logs.free()).await;
         Ok(())

@@ -1,107 +1,204 @@
-//! A cache on disk, with one value for each file. It is never synced, and starts empty.
+//! Room on disk that is used again, for checkpoints that a later one will replace. So those do not grow with history.
 //!
-//! A new value takes the room of an old one, so the stash does not grow with history as the logs do. Whatever goes
-//! wrong with it, a value is only missing.
+//! A value is durable from the next commit on. Once it is *retired*, it stays for as long as there is room for it, and at
+//! least until that is committed. After that a reader may find it gone.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-use ogv_core::Result;
+use bytes::Bytes;
+use ogv_core::{Result, codec};
 use ogv_disk::File;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use xxhash_rust::xxh3::xxh3_64;
+use serde::{Deserialize, Serialize};
 
-use super::FileIx;
+use super::{FileIx, Key, Rows};
 
-/// Whole pages are written, so that the kernel need not read them first.
-const PAGE: usize = 4096;
+/// A loss of power tears no smaller part of the disk, so a write cannot harm the slot beside its own.
+const SECTOR: u32 = 512;
+/// Slots have so many sizes between one and its double, so that a free one is soon used again.
+const SIZES_PER_DOUBLING: u32 = 4;
+
+/// What tells a value from all others that its slot may hold: a file, one of its links, and a kind.
+pub type Owner = (FileIx, u64, u8);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Slot {
+    sector: u64,
+    length: u32,
+}
 
 pub struct Stash {
     file: Arc<dyn File>,
+    /// Each slot that is retired or free has a row.
+    rows: Rows,
     slots: Mutex<Slots>,
+    most_retired_bytes: u64,
+    is_unsynced: AtomicBool,
 }
 
 #[derive(Default)]
 struct Slots {
-    taken: FxHashMap<FileIx, Slot>,
-    /// The offsets of the others, by their size.
-    free: FxHashMap<usize, Vec<u64>>,
-    end: u64,
+    /// Oldest first, and their bytes.
+    retired: VecDeque<Slot>,
+    retired_bytes: u64,
+    /// How many of those the commit that is under way has.
+    reported: usize,
+    /// The first sectors of the free ones, by their size.
+    free: FxHashMap<u32, Vec<u64>>,
+    sectors: u64,
 }
 
-#[derive(Clone, Copy)]
-struct Slot {
-    offset: u64,
-    length: usize,
-    hash: u64,
-}
-
-/// Large slots come in few sizes, so that a free one is soon used again.
-fn room_for(length: usize) -> usize {
-    if length <= 4 * PAGE { length.next_multiple_of(PAGE) } else { length.next_power_of_two() }
-}
-
-impl Slots {
-    fn take(&mut self, room: usize) -> u64 {
-        self.free.get_mut(&room).and_then(Vec::pop).unwrap_or_else(|| {
-            self.end += room as u64;
-            self.end - room as u64
-        })
+impl Slot {
+    fn room(self) -> u32 {
+        self.length.next_multiple_of(SECTOR.max(self.length.next_power_of_two() / 2 / SIZES_PER_DOUBLING))
     }
 
-    fn give_back(&mut self, slot: Option<Slot>) {
-        slot.into_iter().for_each(|it| self.free.entry(room_for(it.length)).or_default().push(it.offset));
+    fn offset(self) -> u64 {
+        self.sector * u64::from(SECTOR)
     }
 }
 
 impl Stash {
-    pub fn new(file: Arc<dyn File>) -> Result<Stash> {
-        file.truncate(0)?;
+    /// Drops whatever lies past `sectors`, which was never committed.
+    pub fn open(file: Arc<dyn File>, rows: &Rows, sectors: u64, most_retired_bytes: u64) -> Result<Stash> {
+        file.truncate(file.size()?.min(sectors * u64::from(SECTOR)))?;
         file.expect_random_reads();
-        Ok(Stash { file, slots: Mutex::default() })
+        let retired = VecDeque::from(rows.all::<Slot>(Key::Retired(0))?);
+        // One may have been taken and given back while the commit was set aside.
+        let sectors =
+            retired.iter().map(|it| it.sector + u64::from(it.room() / SECTOR)).fold(sectors, u64::max);
+        let retired_bytes = retired.iter().map(|slot| u64::from(slot.room())).sum();
+        let slots = Slots { reported: retired.len(), retired, retired_bytes, sectors, ..Slots::default() };
+        let stash = Stash {
+            file,
+            rows: rows.clone(),
+            slots: slots.into(),
+            most_retired_bytes,
+            is_unsynced: false.into(),
+        };
+        stash.free();
+        Ok(stash)
     }
 
-    pub fn get(&self, ix: FileIx) -> Option<Vec<u8>> {
-        let Slot { offset, length, hash } = *self.slots.lock().taken.get(&ix)?;
-        let mut value = vec![0; length];
-        // By now the slot may be another's.
-        (self.file.read_at(offset, &mut value).is_ok() && xxh3_64(&value) == hash).then_some(value)
+    /// `None` if it is gone or damaged.
+    pub fn get(&self, slot: Slot, owner: Owner) -> Option<Bytes> {
+        let mut bytes = vec![0; slot.length as usize];
+        self.file.read_at(slot.offset(), &mut bytes).ok()?;
+        let bytes = Bytes::from(bytes);
+        let (checked, _) =
+            bytes.split_last_chunk().filter(|(it, sum)| crc32fast::hash(it).to_le_bytes() == **sum)?;
+        let (_, value) = codec::take::<Owner>(checked).ok().filter(|(found, _)| *found == owner)?;
+        Some(bytes.slice_ref(value))
     }
 
-    pub fn put(&self, ix: FileIx, mut value: Vec<u8>) {
-        let (length, hash) = (value.len(), xxh3_64(&value));
-        let slot = Slot { offset: self.slots.lock().take(room_for(length)), length, hash };
-        value.resize(length.next_multiple_of(PAGE), 0);
-        let (written, mut slots) = (self.file.write_at(slot.offset, &value), self.slots.lock());
-        let unused = if written.is_ok() { slots.taken.insert(ix, slot) } else { Some(slot) };
-        slots.give_back(unused);
+    /// `None` if the disk does not take it.
+    pub fn put(&self, owner: Owner, value: &[u8]) -> Option<Slot> {
+        let mut bytes = codec::append(&owner, Vec::with_capacity(value.len() + 32));
+        bytes.extend_from_slice(value);
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        let slot = self.take(u32::try_from(bytes.len()).ok().filter(|&length| length <= 1 << 30)?);
+        let written = self.file.write_at(slot.offset(), &bytes);
+        self.is_unsynced.store(true, SeqCst);
+        written.inspect_err(|_| self.give_back(slot)).ok().map(|()| slot)
     }
 
-    pub fn remove(&self, ix: FileIx) {
-        let mut slots = self.slots.lock();
-        let unused = slots.taken.remove(&ix);
-        slots.give_back(unused);
+    fn take(&self, length: u32) -> Slot {
+        let slots = &mut *self.slots.lock();
+        let new = Slot { sector: slots.sectors, length };
+        let Some(sector) = slots.free.get_mut(&new.room()).and_then(Vec::pop) else {
+            slots.sectors += u64::from(new.room() / SECTOR);
+            return new;
+        };
+        self.rows.remove(Key::Retired(sector));
+        Slot { sector, length }
+    }
+
+    /// For a slot that nothing has ever led to.
+    pub fn give_back(&self, slot: Slot) {
+        self.rows.put(Key::Retired(slot.sector), &slot);
+        self.slots.lock().free.entry(slot.room()).or_default().push(slot.sector);
+    }
+
+    /// Call it once for a slot. A commit that has this must also have what replaces its value.
+    pub fn retire(&self, slot: Slot) {
+        self.rows.put(Key::Retired(slot.sector), &slot);
+        let slots = &mut *self.slots.lock();
+        slots.retired.push_back(slot);
+        slots.retired_bytes += u64::from(slot.room());
+    }
+
+    /// What a commit must save: how many sectors it has.
+    pub fn report(&self) -> u64 {
+        let slots = &mut *self.slots.lock();
+        slots.reported = slots.retired.len();
+        slots.sectors
+    }
+
+    pub async fn sync(&self) -> Result<()> {
+        if self.is_unsynced.swap(false, SeqCst) {
+            self.file.sync().await?;
+        }
+        Ok(())
+    }
+
+    /// Gives up the retired values that it has no room for. Call it once what was last reported is committed.
+    pub fn free(&self) {
+        let slots = &mut *self.slots.lock();
+        while slots.reported > 0 && slots.retired_bytes > self.most_retired_bytes {
+            let slot = slots.retired.pop_front().expect("it has those that were reported");
+            (slots.reported, slots.retired_bytes) =
+                (slots.reported - 1, slots.retired_bytes - u64::from(slot.room()));
+            slots.free.entry(slot.room()).or_default().push(slot.sector);
+        }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.slots.lock().sectors * u64::from(SECTOR)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use ogv_disk::{Disk, MemoryDisk};
+    use ogv_disk::MemoryDisk;
+
+    use crate::storage::Storage;
 
     use super::*;
 
-    #[test]
-    fn values_reuse_room_and_a_damaged_one_is_missing() {
-        let file = MemoryDisk::new(1).open("stash").unwrap();
-        let stash = Stash::new(file.clone()).unwrap();
-        for round in 0..100 {
-            (0..3).for_each(|ix| stash.put(ix, vec![round + ix as u8; 5000]));
-        }
-        assert_eq!(stash.get(2), Some(vec![101; 5000]));
-        assert_eq!(file.size().unwrap(), 4 * 2 * PAGE as u64);
-        stash.remove(2);
-        assert_eq!(stash.get(2), None);
-        (0..8).for_each(|page| file.write_at(page * PAGE as u64, &[0]).unwrap());
-        assert_eq!([0, 1].map(|ix| stash.get(ix)), [None, None]);
+    fn open(disk: &MemoryDisk) -> Arc<Storage> {
+        Arc::new(Storage::open::<()>(Arc::new(disk.clone()), "view", 0).unwrap().0)
+    }
+
+    async fn commit(storage: &Arc<Storage>) {
+        storage.freeze(&());
+        storage.commit().await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_value_outlasts_a_loss_of_power_until_its_retirement_is_committed() {
+        let (disk, value) = (MemoryDisk::new(1), |number: u8| vec![number; 5000]);
+        let storage = open(&disk);
+        let first = storage.stash.put((1, 1, 0), &value(1)).unwrap();
+        commit(&storage).await;
+        storage.freeze(&());
+        storage.stash.retire(first);
+        storage.commit().await.unwrap();
+        storage.stash.put((1, 2, 0), &value(2)).unwrap();
+
+        let disk = disk.after_power_loss();
+        let storage = open(&disk);
+        storage.stash.put((1, 2, 0), &value(2)).unwrap();
+        assert_eq!(storage.stash.get(first, (1, 1, 0)).unwrap(), value(1));
+        storage.stash.retire(first);
+        commit(&storage).await;
+
+        let storage = open(&disk.after_power_loss());
+        let (size, third) = (storage.stash.bytes(), storage.stash.put((1, 3, 0), &value(3)).unwrap());
+        assert_eq!((third.sector, storage.stash.bytes()), (first.sector, size));
+        assert_eq!(storage.stash.get(first, (1, 1, 0)), None);
+        assert_eq!(storage.stash.get(third, (1, 3, 0)).unwrap(), value(3));
     }
 }

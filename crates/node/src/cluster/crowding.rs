@@ -33,7 +33,9 @@ pub async fn keep_comparing_loads(peers: Arc<Peers>, scheduler: Arc<Scheduler>) 
         let answers =
             join_all(abroad.iter().skip(usize::from(topology.me.0) % step).step_by(step).map(ask)).await;
         let delays = Vec::from_iter(answers.into_iter().flatten());
-        scheduler.note_abroad(is_crowded(scheduler.delay(), &delays));
+        if is_crowded(scheduler.delay(), &delays) {
+            scheduler.note_crowded_abroad();
+        }
         sleep(PAUSE).await;
     }
 }

@@ -226,9 +226,10 @@ impl State {
     }
 
     fn call_next(&mut self, now: Instant) {
-        self.window.steer(now);
+        let time = self.time(now);
+        self.window.steer(now, || self.line.longest_wait(time));
         while !self.line.is_empty() && self.is_open(now) {
-            match self.line.call(self.time(now)) {
+            match self.line.call(time) {
                 Some(Stage::New) => self.admit(now),
                 Some(Stage::Begun) => {
                     (self.parked, self.passes) = (self.parked - 1, self.passes.saturating_sub(1))

@@ -2,7 +2,7 @@
 //!
 //! There is no bound until calls have long had to queue for the processor, or [landings](super::landings) have long been
 //! late. The window then shrinks while either is past its target, and grows while neither is. Calls that only wait, as for
-//! another region, make it grow.
+//! another region, make it grow. Late landings also say how many calls are too many, so it drops by those at once.
 //!
 //! When other programs have the cores, even an idle thread is slow to start. Fewer calls would not shorten that wait, so
 //! it counts only as far as the node's threads have work. Nor would they shorten a stall of the view or of slow work, so
@@ -30,8 +30,8 @@ pub struct Window {
     delay: f64,
     /// For how long that, or the lateness of landings, has mostly been above its target.
     standing: Duration,
-    /// The most in hand since it was last steered.
-    peak: usize,
+    /// The fewest and the most in hand since it was last steered.
+    in_hand: Option<(usize, usize)>,
     /// When it was last full.
     filled: Instant,
     pub busy: Busy,
@@ -65,7 +65,7 @@ pub enum Queue {
 
 impl Window {
     pub fn new(now: Instant) -> Self {
-        let (size, queued, backed_up, delay, standing, peak) = Default::default();
+        let (size, queued, backed_up, delay, standing, in_hand) = Default::default();
         Self {
             size,
             steered: now,
@@ -73,7 +73,7 @@ impl Window {
             backed_up,
             delay,
             standing,
-            peak,
+            in_hand,
             filled: now,
             busy: Busy { threads: 1.0, cores: 1.0 },
             landings: Landings::new(now),
@@ -100,7 +100,8 @@ impl Window {
     }
 
     pub fn has_room(&mut self, in_hand: usize, now: Instant) -> bool {
-        self.peak = self.peak.max(in_hand);
+        let (fewest, most) = self.in_hand.unwrap_or((in_hand, in_hand));
+        self.in_hand = Some((fewest.min(in_hand), most.max(in_hand)));
         let is_full = self.size().is_some_and(|size| in_hand >= size);
         if is_full {
             self.filled = now;
@@ -108,13 +109,15 @@ impl Window {
         !is_full
     }
 
-    /// Does nothing until a tick has passed.
-    pub fn steer(&mut self, now: Instant) {
+    /// Does nothing until a tick has passed. `line` says how long those have waited who now get in.
+    pub fn steer(&mut self, now: Instant, line: impl FnOnce() -> Duration) {
         let Some(span) = Some(now - self.steered).filter(|&span| span >= TICK) else { return };
         let admitted = f64::from(std::mem::take(&mut self.admitted));
         let is_throttled = admitted + FEWEST_SAMPLES < THROTTLED * self.rate * span.as_secs_f64();
         self.rate = (self.rate * RATE_SMOOTHING + admitted) / (RATE_SMOOTHING + span.as_secs_f64());
-        let (queued, peak) = (std::mem::take(&mut self.queued), std::mem::take(&mut self.peak) as f64);
+        let (queued, (trough, peak)) =
+            (std::mem::take(&mut self.queued), self.in_hand.take().unwrap_or_default());
+        let (trough, peak) = (trough as f64, peak as f64);
         let [connection, thread, save, view, turn, job] =
             queued.map(|(seconds, count)| seconds / count.max(FEWEST_SAMPLES));
         // A view that is far behind applies long batches, and few reads end between them.
@@ -130,7 +133,8 @@ impl Window {
         let delay = busy * (connection + thread + save + job) + lasting * (view + turn);
         let kept = SMOOTHING / (SMOOTHING + span.as_secs_f64());
         (self.steered, self.delay) = (now, kept * self.delay + (1.0 - kept) * delay);
-        let lateness = self.landings.judge(self.busy.threads.max(self.busy.cores), self.size.is_some(), now);
+        let verdict = self.landings.judge(self.busy.both(), self.size.is_some(), now);
+        let lateness = verdict.lateness;
         let strain = lateness.max(self.delay / TARGET);
         let haste = if lateness > 1.0 { LATE_HASTE } else { 1 };
         // A pause of the whole process is not a long time of overload.
@@ -138,11 +142,9 @@ impl Window {
             true => (self.standing + span.min(2 * TICK) * haste).min(ONSET),
             false => self.standing.saturating_sub(span),
         };
-        // Nobody is called back to a door that is shut.
-        let is_shut = self.size.is_some() && now - self.filled <= span;
-        let least = if is_shut { PRESSURE_TARGET * lateness.max(1.0) } else { 0.0 };
+        let line = PRESSURE_TARGET * line().div_duration_f64(SHORT_LINE);
         // Writes that are slow while threads are idle wait for a disk, and another node has another.
-        self.pressure.steer(if peak >= LEAST_WINDOW { delay.max(save).max(least) } else { 0.0 }, span);
+        self.pressure.steer(if peak >= LEAST_WINDOW { delay.max(save).max(line) } else { 0.0 }, span);
         if self.crowded_abroad.is_some_and(|said| now - said < CROWDING_KEPT) {
             self.pressure = Pressure::NONE;
         }
@@ -169,8 +171,12 @@ impl Window {
             Some(_) if now - self.filled > CALM && self.standing.is_zero() => None,
             Some(size) if factor < 1.0 && is_throttled => Some(size),
             Some(size) if factor < 1.0 => Some((size.min(peak) * factor).max(LEAST_WINDOW)),
-            Some(size) if now - self.filled <= span && !is_backed_up => Some(size * factor),
+            // Calls that have stayed in hand without straining the node only wait, and must not keep others out.
+            Some(size) if now - self.filled <= span && !is_backed_up => Some(size.max(trough) * factor),
             size => size,
         };
+        if let Some((size, bearable)) = self.size.as_mut().zip(verdict.bearable(peak)) {
+            *size = size.min(bearable).max(LEAST_WINDOW);
+        }
     }
 }

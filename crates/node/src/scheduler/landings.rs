@@ -34,6 +34,8 @@ pub struct Landings {
     /// For how long they have mostly been late although the window lets few through.
     in_vain: Duration,
     lateness: f64,
+    pub need: f64,
+    pub dbg: [f64; 4],
 }
 
 impl Landings {
@@ -53,6 +55,8 @@ impl Landings {
             granted: 0.0,
             in_vain,
             lateness,
+            need: 0.0,
+            dbg: [0.0; 4],
         }
     }
 
@@ -94,6 +98,9 @@ impl Landings {
         let allowed = (LATENESS.end() - part * (LATENESS.end() - LATENESS.start())).max(SPREAD * quickest);
         // Nodes feel each other's queues. If all allowed the same, the one that felt them most would be left with nothing.
         let allowed = allowed * (self.best / self.rate).min(MOST_SLOWED);
+        let allowed = allowed * lab("LAB_LATE", 1.0);
+        self.need = self.best * (quickest + self.detour.as_secs_f64() + self.excused + allowed);
+        self.dbg = [count, excess * 1e3, (allowed + self.excused) * 1e3, quickest * 1e3];
         let is_throttling = has_window && self.excess > allowed + self.excused;
         let has_shed_all = self.has_shed_all(quickest + self.detour.as_secs_f64());
         // If more calls have used an excuse up, they were the cause after all.

@@ -150,3 +150,7 @@ pub const OLDEST: Duration = Duration::from_secs(60);
 /// One that has waited for long is told to come back after no less than this, and none after more than this.
 pub const LEAST_DELAY: Duration = Duration::from_millis(500);
 pub const LONGEST_DELAY: Duration = Duration::from_secs(10);
+
+pub fn lab(name: &str, or: f64) -> f64 {
+    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(or)
+}

@@ -172,5 +172,19 @@ impl Window {
             Some(size) if now - self.filled <= span && !is_backed_up => Some(size * factor),
             size => size,
         };
+        let (fixed, cap) = (lab("LAB_FIXED", 0.0), lab("LAB_CAP", 0.0));
+        if fixed > 0.0 {
+            self.size = self.size.map(|_| fixed);
+        }
+        if cap > 0.0 && strain > 1.0 {
+            self.size = self.size.map(|size| size.min(cap * self.landings.need).max(LEAST_WINDOW));
+        }
+        if let Ok(path) = std::env::var("LAB_TRACE") {
+            use std::io::Write;
+            let t = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+            let [count, excess, allowed, quickest] = self.landings.dbg;
+            let line = format!("{t:.2} {} {peak} {admitted} {count} {excess:.0} {allowed:.0} {quickest:.0} {:.1} {:.0} {:.0} {:.0} {:.0} {:.0} {:.0}\n", self.size().unwrap_or(0), self.delay * 1e3, self.busy.threads * 100.0, self.busy.cores * 100.0, self.pressure.share() * 100.0, (connection + thread) * 1e3, view * 1e3, (turn + job) * 1e3);
+            std::fs::OpenOptions::new().create(true).append(true).open(format!("{path}.{}", std::process::id())).unwrap().write_all(line.as_bytes()).ok();
+        }
     }
 }

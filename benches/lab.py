@@ -99,6 +99,31 @@ def burst(name, cap, env={}, shape="peak", perf=False, secs=14, after=0, times=3
                 if i == 0 and fine: say("  fine", *(f"{c}: " + " ".join(f"{r[COLS.index(c) + 1]:.0f}" for r in rows if secs - 4 <= r[0] - zero - B < secs) + ";" for c in "win exc cnt".split()))
     except Exception as x: say(name, "failed", repr(x)[-300:])
     finally: os.environ.clear(); os.environ.update(old)
+def cut(name, placement, rate, nodes=9, secs=30, after=30, env={}, perf=False, ogv="target/timing/ogv-small"):
+    old = dict(os.environ); os.environ.update(env)
+    try:
+        with harness.local_cluster(HERE / ogv, nodes, "60,100,150", placement) as cl:
+            cmd = [str(cl.ogv), "bench", "--json", "--no-digests", "--files=100000", f"--rate={rate}"]
+            subprocess.run(cmd + ["--setup-only"], env=cl.env, capture_output=True, timeout=90)
+            z = int(time.time() + 4); rep = cl.root / "r.jsonl"
+            g = subprocess.Popen(cmd + [f"--seconds={4+secs+after}", f"--start-at={z}", f"--report={rep}"], env=cl.env, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+            time.sleep(z + 4 - time.time()); cl.run("cluster", "cut", cl.directory, "west"); time.sleep(secs)
+            cl.run("cluster", "heal", cl.directory); t, cpu, log = time.time(), cl.cpu_seconds(), []
+            if perf:
+                json.dump({str(n["pid"]): "n" for n in cl.nodes} | {str(g.pid): "g"}, open(f"/tmp/{name}.pids", "w"))
+                subprocess.Popen(f"sleep 3; perf record -q -N -B -a -g -e cpu-clock -F 99 -m 2048 -o /tmp/{name}.cpu -- sleep 8", shell=True)
+            while time.time() < t + after:
+                time.sleep(2.5)
+                st = json.loads(subprocess.run([cl.ogv, "cluster", "status", cl.directory, "--json"], env=cl.env, capture_output=True, text=True).stdout)
+                ms = [n.get("metrics") or {} for n in st["nodes"]]; now = cl.cpu_seconds()
+                log.append(f"{time.time()-t:.0f}s c{now-cpu:.0f} b{max(v for m in ms for k, v in [('behind', 0), *m.items()] if 'behind' in k):.0f} " + ",".join(f"{i}:{m['admission_window']:.0f}p{m['pressure']*10:.0f}" for i, m in enumerate(ms) if m.get("admission_window"))); cpu = now
+            time.sleep(1); g.kill(); g.wait()
+            r = json.loads(sh(f"{cl.ogv} bench --merge {rep}")); tl = r["timeline"]
+            say(f"#{name} wrong {r['wrong']} failed {r['failed']}", "; ".join(log))
+            for k, d, step in (("landed_per_s", 100, 1), ("p50_ms", 100, 3), ("backlog", 1000, 3)): say(" ", k, *(round((x[k] or 0) / d) for x in tl[::step]))
+            say("  open", *(x["open_conflicts"] for x in tl if x["open_conflicts"]))
+    except Exception as x: say(name, "failed", repr(x)[-300:])
+    finally: os.environ.clear(); os.environ.update(old)
 def short(s):
     s = re.sub(r"::h[0-9a-f]{16}|::\{\{closure\}\}|::\{closure#\d+\}|\.llvm\.\d+| \(inlined\)", "", s)
     s = re.sub(r"^<(&?[\w:]+)(<.*>)?( as .*)?>::", r"\1::", s)

@@ -148,6 +148,13 @@ impl Window {
         if self.crowded_abroad.is_some_and(|said| now - said < CROWDING_KEPT) {
             self.pressure = Pressure::NONE;
         }
+        if let Ok(path) = std::env::var("LAB_TRACE") {
+            use std::io::Write;
+            let t = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+            let [count, excess, allowed, quickest] = verdict.dbg;
+            let line = format!("{t:.2} {} {peak} {admitted} {count} {excess:.0} {allowed:.0} {quickest:.0} {:.1} {:.0} {:.0} {:.0} {:.0} {:.0} {:.0}\n", self.size().unwrap_or(0), self.delay * 1e3, self.busy.threads * 100.0, self.busy.cores * 100.0, self.pressure.share() * 100.0, (connection + thread) * 1e3, view * 1e3, (turn + job) * 1e3);
+            std::fs::OpenOptions::new().create(true).append(true).open(format!("{path}.{}", std::process::id())).unwrap().write_all(line.as_bytes()).ok();
+        }
         let factor = (1.0 + GAIN * (1.0 - strain)).max(1.0 - GAIN);
         self.size = match self.size {
             None if self.standing < ONSET => None,

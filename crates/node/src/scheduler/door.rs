@@ -227,6 +227,7 @@ impl State {
 
     fn call_next(&mut self, now: Instant) {
         let time = self.time(now);
+        self.window.dbg = self.parked;
         self.window.steer(now, || self.line.longest_wait(time));
         while !self.line.is_empty() && self.is_open(now) {
             match self.line.call(time) {

@@ -35,6 +35,7 @@ pub struct Verdict {
     taken: f64,
     allowed: f64,
     best_rate: f64,
+    pub dbg: [f64; 4],
 }
 
 impl Verdict {
@@ -80,15 +81,15 @@ impl Landings {
         let slack = slack(busy).max(SPREAD * quickest).max(if has_window { 0.0 } else { ONSET_LATENESS });
         let usual = quickest + self.detour.as_secs_f64();
         let lateness = (taken - usual).max(0.0) / slack;
-        self.verdict = Verdict { lateness, taken, allowed: usual + slack, best_rate: self.best };
+        self.verdict = Verdict { lateness, taken, allowed: usual + slack, best_rate: self.best, dbg: [count, (taken - usual) * 1e3, slack * 1e3, quickest * 1e3] };
         self.verdict
     }
 }
 
 /// The seconds by which landings may be late. Each step in `busy` divides them by the same number.
 fn slack(busy: f64) -> f64 {
-    let part = ((busy - BUSY_NODE.start()) / (BUSY_NODE.end() - BUSY_NODE.start())).clamp(0.0, 1.0);
-    LEAST_LATENESS.powf(part) * LONGEST_LANDING.as_secs_f64().powf(1.0 - part)
+    let part = ((busy - BUSY_NODE.start()) / (lab("TOP", *BUSY_NODE.end()) - BUSY_NODE.start())).clamp(0.0, 1.0);
+    lab("LEAST", LEAST_LATENESS).powf(part) * LONGEST_LANDING.as_secs_f64().powf(1.0 - part)
 }
 
 #[cfg(test)]

@@ -42,6 +42,7 @@ pub struct Window {
     /// How many calls have been let in since it was last steered, and lately in a second.
     pub admitted: u32,
     rate: f64,
+    pub dbg: usize,
 }
 
 const QUEUES: usize = Queue::Job as usize + 1;
@@ -81,6 +82,7 @@ impl Window {
             crowded_abroad: None,
             admitted: 0,
             rate: 0.0,
+            dbg: 0,
         }
     }
 
@@ -145,8 +147,15 @@ impl Window {
         let line = PRESSURE_TARGET * line().div_duration_f64(SHORT_LINE);
         // Writes that are slow while threads are idle wait for a disk, and another node has another.
         self.pressure.steer(if peak >= LEAST_WINDOW { delay.max(save).max(line) } else { 0.0 }, span);
-        if self.crowded_abroad.is_some_and(|said| now - said < CROWDING_KEPT) {
+        if lab("GO", 0.0) < 0.0 || lab("GO", 0.0) == 0.0 && self.crowded_abroad.is_some_and(|said| now - said < CROWDING_KEPT) {
             self.pressure = Pressure::NONE;
+        }
+        if let Ok(path) = std::env::var("LAB_TRACE") {
+            use std::io::Write;
+            let t = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+            let [count, excess, allowed, quickest] = verdict.dbg;
+            let line = format!("{t:.2} {} {peak} {admitted} {count} {excess:.0} {allowed:.0} {quickest:.0} {:.1} {:.0} {:.0} {:.0} {:.0} {:.0} {:.0} {} {:.0}\n", self.size().unwrap_or(0), self.delay * 1e3, self.busy.threads * 100.0, self.busy.cores * 100.0, self.pressure.share() * 100.0, (connection + thread) * 1e3, view * 1e3, (turn + job) * 1e3, self.dbg, line / PRESSURE_TARGET * 40.0);
+            std::fs::OpenOptions::new().create(true).append(true).open(format!("{path}.{}", std::process::id())).unwrap().write_all(line.as_bytes()).ok();
         }
         let factor = (1.0 + GAIN * (1.0 - strain)).max(1.0 - GAIN);
         self.size = match self.size {

@@ -80,9 +80,13 @@ class Account:
         """The contenders of the change that it kept. Those that one undo has held again share its mark, and are rivals."""
         contenders = decision["shown"]["contenders"]
         kept = contenders[decision["kept"]]
-        if self.acts.get(kept["mark"], {}).get("kind") == "undo" and decision["shown"]["kind"] == "content":
+        same = [each for each in contenders if each["mark"] == kept["mark"]]
+        if self.acts.get(kept["mark"], {}).get("kind") != "undo":
+            return same
+        if decision["shown"]["kind"] == "content":
             return [kept]
-        return [each for each in contenders if each["mark"] == kept["mark"]]
+        # The undo's own edit is in the tree, against the change that it has held again.
+        return [each for each in same if each["in_tree"] == kept["in_tree"]]
 
     def brought(self, act: Json) -> set[str]:
         """What undoing it may remove. The lines that a decision took in go back to a conflict instead."""

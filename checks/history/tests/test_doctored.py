@@ -483,6 +483,19 @@ def a_kept_side_goes_that_an_undo_had_held_again(history, events, kept=0):
     take_out(history, append["adds"][0])
 
 
+@lie("no_line_is_lost")
+def a_kept_change_goes_that_an_undo_had_held_again(history, events, kept=0):
+    a_kept_side_goes_that_an_undo_had_held_again(history, events, kept)
+    shown = events[-1]["shown"]
+    shown["kind"], shown["contenders"][1]["in_tree"] = "held_change", True
+
+
+def test_keeping_an_undo_drops_the_change_that_it_held_again(sound):
+    events = copy.deepcopy(sound)
+    a_kept_change_goes_that_an_undo_had_held_again(History(events), events, kept=1)
+    assert not violations(History(events))["no_line_is_lost"]
+
+
 def test_keeping_one_side_that_an_undo_held_again_drops_the_other(sound):
     events = copy.deepcopy(sound)
     a_kept_side_goes_that_an_undo_had_held_again(History(events), events, kept=1)

@@ -21,6 +21,7 @@ kept up to date, so their figures belong to the commits that they name, and a la
 | Page | About |
 |---|---|
 | [A file with thousands of old conflicts](a-file-with-old-conflicts.md) | How a busy file lost its earlier versions, and why some news waits |
+| [Where the time goes at full size](where-the-time-goes.md) | 30,000 a second on 24 machines: the limit, the tail, and six costs that grew with the delay |
 | [What a full machine waits for](a-full-machine.md) | Too many workers, locks held without a core, and why 20,000 a second is still missed |
 | [The door](the-door.md) | Why only new work waits, how sponsors take turns, and what an overload still costs |
 | [A door without excuses](a-door-without-excuses.md) | Why the lateness that a node allows goes by how busy it is, and when clients should go elsewhere |

@@ -627,6 +627,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A conflict beside much later text can be read](a-conflict-beside-much-text-can-be-read.md)
 - [A hot file's conflict fits the client's memory](a-hot-conflict-fits-the-clients-memory.md)
 - [A hot file's conflict fits the node's memory](a-hot-conflict-fits-the-nodes-memory.md)
+- [A slow reader does not call the stash damaged](a-slow-reader-does-not-call-the-stash-damaged.md)
 - [Edits that multiply lines are refused](backup-with-many-copies-restores.md)
 - [A bad rule stops no node](bad-rule-stops-no-node.md)
 - [Downloads that have begun finish](begun-downloads-finish.md)
@@ -904,6 +905,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A copy knows its own kept move](a-copy-knows-its-kept-move.md)
 - [A decision evicts no file](a-decision-evicts-no-file.md)
 - [A draft over HTTP says which directory moves it has seen](a-draft-says-which-moves-it-has-seen.md)
+- [A driver could sleep through its attempt's end](a-driver-could-sleep-through-its-attempts-end.md)
 - [A follow-up move looks again](a-follow-up-move-looks-again.md)
 - [A change is kept only once its deleted file can have its path](a-kept-change-waits-for-its-path.md)
 - [A kept file follows no move that was undone](a-kept-file-follows-no-undone-move.md)
@@ -913,6 +915,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A new file stays behind a move on the other side of a cut](a-new-file-across-a-cut-stays-behind.md)
 - [A new file follows a move that is landing](a-new-file-follows-a-landing-move.md)
 - [A new file follows a move while a region is silent](a-new-file-follows-while-a-region-is-silent.md)
+- [A second trial finds what a whole one does](a-second-trial-finds-what-a-whole-one-does.md)
 - [A signed file ignores its signer's own move](a-signed-file-ignores-its-signers-move.md)
 - [A subdirectory has one vote](a-subdirectory-has-one-vote.md)
 - [A directory move with `--each-file` is recorded](an-each-file-move-is-recorded.md)
@@ -1229,6 +1232,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A name is found in any case beside a pattern](a-name-beside-a-pattern.md)
 - [One node's partial view was given as final](a-partial-view-is-not-final.md)
 - [A quiet HTTP watch gives the token of its last look](a-quiet-watch-gives-a-new-token.md)
+- [A rebuilt view told of the past as news](a-rebuilt-view-told-of-the-past-as-news.md)
 - [A retry does not show as new](a-retry-is-not-new.md)
 - [A time names no later work](a-time-has-no-later-work.md)
 - [A time has the commits that were rebased](a-time-has-rebased-commits.md)

@@ -89,7 +89,8 @@ These are of the release builds of `5521866d` and `d8291334`, which differ in mu
 | The steady load was back after | 5, 5, 3 s | 6, 4, 8 s |
 | Stolen by the host | 1.2, 1.2, 0.3% | 1.1, 0.1, 2.3% |
 
-**The new build lands less in every run, and we have not found why.** Its rate also swings more, as from 9,600 to 4,600 within two seconds. We suspect the window's quick drop, and the decisions that no longer rest.
+**The new door is the cause.** `0d3dc876` landed 84, 84 and 80%. In turns with it, the same code with the old door (`2cfadc0c`) landed 91, 101 and 99%. Both held 10.1 to 10.8%, and the host stole under 1%.
+Which of its changes does that was not measured. Its rate falls to about 3,300 in the burst's third second, and then swings, so we suspect the window's quick drop. It stays for now, since the old one has the three faults above.
 
 Then three nodes had two cores each, under `peak`. After 8 s came a fault that lasted for 24.
 

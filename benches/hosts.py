@@ -9,6 +9,7 @@ import argparse
 import json
 import os
 import re
+import select
 import shutil
 import signal
 import subprocess
@@ -147,9 +148,11 @@ def send(host: Host, options: Options, number: signal.Signals) -> None:
 def stop(host: Host, options: Options) -> None:
     """Kill the host's nodes, as a crash would"""
     sleep_until(options.start_at)
-    while running(host, options):
-        send(host, options, signal.SIGKILL)
-        time.sleep(0.05)
+    for pid in running(host, options).values():
+        # A large process takes long to end, and has its data locked meanwhile. This becomes readable once it has.
+        handle = os.pidfd_open(pid)
+        signal.pidfd_send_signal(handle, signal.SIGKILL)
+        select.select([handle], [], [])
 
 
 def freeze(host: Host, options: Options) -> None:

@@ -81,3 +81,6 @@ The runs above lasted 10 s on few files. These are of the release build of `e862
 
 The first took 141 s with its import and its digests. Six runs on a fresh machine, three at 16,000 and three at 14,000, were stopped by our own limits of 180 and 110 s, and left no figure. The second limit was too short for any such run.
 The first may hide a backlog: the host took 7% of the time in two of those three. So 16,000 is not shown to hold for a minute.
+
+On a fresh machine, `e029ef91` later held 15,000 in none of three runs: it landed 13,129, 13,576 and 13,414, with a p99 of 12 to 15 s, while the host took 4.4 to 5.5% of the time.
+At 6,000, its nodes took 0.85 of 0.5.0's time and its client 0.70, where `e8626228` had taken 0.79 and 0.67 on another day. The two were not run in turns, so a loss is possible and not shown.

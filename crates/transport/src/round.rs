@@ -20,7 +20,7 @@ use crate::peer::{Attempt, Line, patience_for_poll};
 use crate::request::admission_delay;
 use crate::retry::Retry;
 use crate::routes::{Candidates, Purpose, Routes, Turn};
-use crate::tuning::{GUEST_PATIENCE, WATCH};
+use crate::tuning::WATCH;
 
 struct Round<'a> {
     errand: Errand<'a>,
@@ -125,14 +125,6 @@ impl<'a> Round<'a> {
         self.routes.is_in(node, self.errand.client.turn.region)
     }
 
-    /// The longest that the call waits for `node` to let it in. Clients that have left their own node for a moment would
-    /// otherwise gather in the longest line there is.
-    fn longest_wait_at(&self, node: NodeId) -> Duration {
-        let is_in_reach =
-            |&own: &NodeId| self.is_home(own) && self.routes.peer(own).link().current().is_some();
-        if !self.is_home(node) && self.nodes.iter().any(is_in_reach) { GUEST_PATIENCE } else { Duration::MAX }
-    }
-
     fn is_regional(&self) -> bool {
         self.routes.layout.layout.placement == Placement::Regional
     }
@@ -146,10 +138,7 @@ impl<'a> Round<'a> {
         let (node, sent) = (nodes[rank], Instant::now());
         let (peer, line) = (self.routes.peer(node), self.line_to(node));
         self.trials.lock()[rank] = Trial::Asked(&line.link);
-        let mut patience = peer.load.patience(|| retry.left());
-        if !patience.is_zero() {
-            patience = patience.min(self.longest_wait_at(node));
-        }
+        let patience = peer.load.patience(|| retry.left());
         let watch = Watch {
             peer,
             link: &line.link,
@@ -179,11 +168,7 @@ impl<'a> Round<'a> {
             Box::pin(self.wait_while_in_hand(rank)).await;
         }
         let outcome = match self.errand.attempt((self.routes.peer(node), line), attempt).await {
-            Ok(mut answers) => {
-                if let Some(Ok(Reply::Later { waited_ms })) = answers.replies.first_mut() {
-                    let latest = self.errand.retry.began.elapsed().saturating_add(self.longest_wait_at(node));
-                    *waited_ms = latest.as_millis().min((*waited_ms).into()) as u32;
-                }
+            Ok(answers) => {
                 let delay = admission_delay(&answers);
                 if delay.is_none() && plan.pace == Pace::Quick {
                     self.routes.note_round_trip(node, sent.elapsed());

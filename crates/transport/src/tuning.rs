@@ -37,8 +37,6 @@ pub const WATCH: Duration = Duration::from_millis(25);
 pub const OVERLOAD_MEMORY: Duration = Duration::from_secs(12);
 /// The longest that a call waits in such a node's queue before it would rather be told when to come back.
 pub const QUEUE_PATIENCE: Duration = Duration::from_secs(6);
-/// The same in another region, while its own node may take it.
-pub const GUEST_PATIENCE: Duration = Duration::from_millis(500);
 /// A read that is made this soon after such a node has answered another belongs with that, up to so many in a row.
 pub const FOLLOWING: Duration = Duration::from_millis(10);
 pub const FOLLOWING_READS: u32 = 7;

@@ -17,6 +17,9 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// So many nodes of other regions are asked, always the same, as each takes a connection.
 /// One slow node must not speak for its region.
 const ASKED: usize = 8;
+/// A node has no room if new work waits there for this long, or for this part of the time that it waits here.
+const LONG_LINE: Duration = Duration::from_millis(300);
+const PART: u32 = 4;
 
 /// It asks only while this node is overloaded, or would have clients leave.
 pub async fn keep_comparing_loads(peers: Arc<Peers>, scheduler: Arc<Scheduler>) {
@@ -29,23 +32,23 @@ pub async fn keep_comparing_loads(peers: Arc<Peers>, scheduler: Arc<Scheduler>) 
         let ask = |&node| peers.call_within::<Option<Duration>>(PATIENCE, node, &PeerCall::AdmissionDelay);
         let answers =
             join_all(abroad.iter().skip(usize::from(topology.me.0) % step).step_by(step).map(ask)).await;
-        if is_crowded(&Vec::from_iter(answers.into_iter().flatten())) {
-            scheduler.note_crowded_abroad();
-        }
+        let delays = Vec::from_iter(answers.into_iter().flatten());
+        scheduler.note_abroad(is_crowded(scheduler.delay(), &delays));
         sleep(PAUSE).await;
     }
 }
 
-/// Whether half are overloaded, as only those have a delay. Its length says little: a node that is given the writes of
-/// another region's clients has a short line, and no room.
-fn is_crowded(delays: &[Option<Duration>]) -> bool {
-    2 * delays.iter().flatten().count() >= delays.len().max(1)
+/// Whether at least three in four have no room. A node that is not overloaded has no delay.
+fn is_crowded(own: Duration, delays: &[Option<Duration>]) -> bool {
+    let full = delays.iter().flatten().filter(|&&delay| delay >= LONG_LINE.min(own / PART)).count();
+    full > 0 && 4 * full >= 3 * delays.len()
 }
 
 #[test]
-fn a_few_slow_nodes_abroad_keep_no_client_in_a_line_but_full_regions_do() {
-    let [short, long] = [0, 2].map(|it| Some(Duration::from_secs(it)));
-    assert!(!is_crowded(&[long, None, None, None]) && !is_crowded(&[]));
-    assert!(!is_crowded(&[long, None, None, None, long, None, None, long]));
-    assert!(is_crowded(&[short, None]) && is_crowded(&[short, None, long]));
+fn a_few_slow_nodes_or_short_lines_abroad_keep_no_client_in_a_long_one() {
+    let (ms, long) = (Duration::from_millis, Some(Duration::from_secs(2)));
+    assert!(!is_crowded(ms(5000), &[long, None]) && !is_crowded(ms(5000), &[]));
+    assert!(!is_crowded(ms(5000), &[long, None, None, None, long, None, None, long]));
+    assert!(!is_crowded(ms(5000), &[Some(ms(20)); 2]));
+    assert!(is_crowded(ms(9000), &[long; 2]) && is_crowded(ms(50), &[Some(ms(20)); 2]));
 }

@@ -102,19 +102,22 @@ impl Query {
             let _turn = live.turn(Work::Find).await?;
             return live.slowly(move |view| view.conflicts(&listing, &snapshot)).await;
         }
-        let (is_decisions, patience) = (listing.filter.ids.is_some(), Patience::brief());
-        let work = if is_decisions { Work::Find } else { Work::List };
+        let (work, patience) = match listing.filter.ids {
+            Some(_) => (Work::Find, Patience::Endless),
+            None => (Work::List, Patience::brief()),
+        };
         let _turn = live.turn_with_room(work).await?;
         // A list of a few files looks at those by itself.
         if listing.filter.one_change().is_none() && live.shards.iter().all(|it| listing.shards.contains(it)) {
             live.materialise_by(&snapshot).await?;
         }
-        let list = live.slowly(move |view| view.conflicts(&listing, &snapshot));
-        if is_decisions {
-            list.await
-        } else {
-            self.scheduler.giving_way(Yielding::Lists, patience, list).await
-        }
+        self.scheduler
+            .giving_way(
+                Yielding::Lists,
+                patience,
+                live.slowly(move |view| view.conflicts(&listing, &snapshot)),
+            )
+            .await
     }
 
     pub async fn happened(

@@ -11,7 +11,7 @@ use ogv_core::{Pack, Position, Result, StreamId};
 use crate::feed::bytes_of;
 use crate::query::Query;
 use crate::query::bounds::ANSWER_BYTES;
-use crate::scheduler::{Turn, Work, errand};
+use crate::scheduler::{Patience, Turn, Work, Yielding, errand};
 
 /// Packs are close if their numbers differ by no more than this.
 const CLOSE: u64 = 4;
@@ -27,21 +27,22 @@ pub struct Picker<'a> {
     untried: BTreeSet<Key>,
     kept: BTreeMap<Key, Arc<Pack>>,
     kept_bytes: usize,
-    _turn: Option<Turn<'a>>,
+    turn: Option<Turn<'a>>,
 }
 
 impl<'a> Picker<'a> {
     pub fn new(query: &'a Query, wanted: impl Iterator<Item = Position>) -> Self {
         let untried = wanted.filter(|at| at.number > 0).map(|at| (at.stream, at.number)).collect();
-        Self { query, untried, kept: BTreeMap::new(), kept_bytes: 0, _turn: None }
+        Self { query, untried, kept: BTreeMap::new(), kept_bytes: 0, turn: None }
     }
 
-    /// On a pressed node, waits for a turn if it needs old packs. That can take long, so the caller must hold no memory yet.
+    /// On a pressed node, waits for a turn if it needs old packs, and then rests after each. Both can take long, so the
+    /// caller must hold no memory yet.
     pub async fn give_way(&mut self) -> Result<()> {
         let is_old =
             |&(stream, number): &Key| self.query.store.in_memory(Position { stream, number }).is_none();
         if self.untried.iter().any(is_old) {
-            self._turn = self.query.scheduler.turn_if_pressed(Work::Past).await?;
+            self.turn = self.query.scheduler.turn_if_pressed(Work::Past).await?;
         }
         Ok(())
     }
@@ -54,7 +55,10 @@ impl<'a> Picker<'a> {
             return Ok(pack);
         }
         errand::unless_abandoned(async {}).await?;
-        Box::pin(self.read(at)).await
+        if self.turn.is_none() {
+            return Box::pin(self.read(at)).await;
+        }
+        Box::pin(self.query.scheduler.giving_way(Yielding::OldPacks, Patience::Endless, self.read(at))).await
     }
 
     async fn read(&mut self, Position { stream, number }: Position) -> Result<Arc<Pack>> {

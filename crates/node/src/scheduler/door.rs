@@ -136,8 +136,8 @@ impl Door {
         self.state.lock().window.landings.detour = time;
     }
 
-    pub fn note_crowded_abroad(&self) {
-        self.state.lock().window.crowded_abroad = Some(Instant::now());
+    pub fn note_abroad(&self, is_overloaded: bool) {
+        self.state.lock().window.crowded_abroad = is_overloaded.then(Instant::now);
     }
 
     pub fn note_occupancy(&self, busy: Busy) {
@@ -215,7 +215,8 @@ impl State {
 
     /// Whether what has begun fills the window by itself, so that it too has to take turns.
     fn is_flooded(&self, now: Instant) -> bool {
-        self.parked > 0 || now - self.had_room > FLOOD_TIME || self.window.is_far_exceeded(self.counted())
+        let is_far_over = |size: usize| self.counted() > (FLOOD_WINDOWS * size).max(LEAST_FLOOD);
+        self.parked > 0 || now - self.had_room > FLOOD_TIME || self.window.size().is_some_and(is_far_over)
     }
 
     fn admit(&mut self, now: Instant) {
@@ -225,10 +226,9 @@ impl State {
     }
 
     fn call_next(&mut self, now: Instant) {
-        let time = self.time(now);
-        self.window.steer(now, || self.line.longest_wait(time));
+        self.window.steer(now);
         while !self.line.is_empty() && self.is_open(now) {
-            match self.line.call(time) {
+            match self.line.call(self.time(now)) {
                 Some(Stage::New) => self.admit(now),
                 Some(Stage::Begun) => {
                     (self.parked, self.passes) = (self.parked - 1, self.passes.saturating_sub(1))

@@ -177,9 +177,9 @@ impl Scheduler {
         self.strained.notified().await;
     }
 
-    /// Notes that other regions are overloaded too.
-    pub fn note_crowded_abroad(&self) {
-        self.door.note_crowded_abroad();
+    /// Notes whether other regions are overloaded too.
+    pub fn note_abroad(&self, is_overloaded: bool) {
+        self.door.note_abroad(is_overloaded);
     }
 
     /// Notes how long a small write has taken with its read-back.

@@ -23,13 +23,6 @@ pub struct Busy {
     pub cores: f64,
 }
 
-impl Busy {
-    /// Full cores beside idle threads are another program's doing, and full threads beside idle cores wait for something else.
-    pub fn both(self) -> f64 {
-        (self.threads.min(1.0) * self.cores).sqrt()
-    }
-}
-
 impl Occupancy {
     pub fn new() -> Self {
         Self { seen: (Instant::now(), busy_time()), cores: None, busy: Busy { threads: 0.0, cores: 0.0 } }

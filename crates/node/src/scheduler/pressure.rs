@@ -1,7 +1,6 @@
 //! The share of its clients that a node would have other nodes serve.
 //!
-//! It rises while work queues, for the processor or at the door, and falls while it does not.
-//! It aims at a shorter queue than the window does, so calls wait at
+//! It rises while work queues, and falls while it does not. It aims at a shorter queue than the window does, so calls wait at
 //! the door only until it has risen, or if no other node has room. See `journal/slow-nodes.md`.
 
 use std::time::Duration;

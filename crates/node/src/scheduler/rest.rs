@@ -31,7 +31,7 @@ impl Scheduler {
         done
     }
 
-    /// The same for work that piles up in an overload, such as lists and telling of held changes. All of a kind
+    /// The same for work that piles up in an overload, such as telling of held changes and deciding them. All of a kind
     /// shares one rest, so that it takes a small part of a pressed node, however much of it waits.
     pub async fn giving_way<T>(
         &self,
@@ -44,9 +44,8 @@ impl Scheduler {
         }
         let (account, mut work) = (Account::default(), pin!(work));
         let done = poll_fn(|cx| account.charge(|| work.as_mut().poll(cx))).await;
-        // New work has passed the door on one turn, though it costs many. News is owed, and a watcher who gets none
-        // has to work it out.
-        let backlog = if matches!(kind, Yielding::News) { Duration::ZERO } else { self.door.delay() };
+        // Most of the queue may stand at the clients.
+        let backlog = self.door.delay();
         let rest = rest(account.sum(), self.door.queue_delay() + backlog);
         let rest = if backlog < LONG_BACKLOG { rest } else { 2 * rest };
         pause_until(self.rests[kind as usize].book(rest, patience)).await;
@@ -67,6 +66,7 @@ impl Scheduler {
 /// The kinds of work that give way. Each has a rest of its own, so that none starves another.
 #[derive(Clone, Copy)]
 pub enum Yielding {
+    OldPacks,
     News,
     Lists,
     Sweeps,

@@ -37,7 +37,7 @@ pub const LONGEST_REST: Duration = Duration::from_secs(1);
 pub const PRESSED: Duration = Duration::from_secs(10);
 /// A list of conflicts, or a step of a checkout, is held up by rests for no longer than this.
 pub const BRIEF_REST: Duration = Duration::from_secs(1);
-/// New work that gives way rests twice as long while other new work is put off for this long.
+/// Work that gives way rests twice as long while new work is put off for this long.
 pub const LONG_BACKLOG: Duration = Duration::from_secs(1);
 
 /// How often the window is steered.
@@ -46,15 +46,35 @@ pub const TICK: Duration = Duration::from_millis(100);
 pub const TARGET: f64 = 0.025;
 /// A wait for a thread counts not at all if the threads have work for less of their time than this, and fully if for more.
 pub const BUSY: RangeInclusive<f64> = 0.6..=0.9;
-/// Landings may be late by so many seconds on a node that is as busy as the end of this range, and by any at its start.
-pub const LEAST_LATENESS: f64 = 0.02;
-pub const BUSY_NODE: RangeInclusive<f64> = 0.45..=0.85;
-/// Their rate is averaged over about this many seconds.
+/// Landings may be late by between so many seconds: the least if the cores are as busy as this, and the most if less so.
+pub const LATENESS: RangeInclusive<f64> = 0.035..=0.2;
+pub const BUSY_CORES: RangeInclusive<f64> = 0.45..=0.75;
+/// A node that lands less than it did lately allows more in proportion, up to so many times.
+pub const MOST_SLOWED: f64 = 1.4;
+/// Its rate is averaged over about this many seconds.
 pub const LANDINGS_SMOOTHING: f64 = 0.5;
 /// It takes at least so many to begin a window. A node that keeps up on busy cores is often later than a window's aim.
 pub const ONSET_LATENESS: f64 = 0.09;
 /// They may always be late by this share of the quickest's time, as slow ones vary more.
 pub const SPREAD: f64 = 1.0 / 3.0;
+/// The window cannot mend landings that have mostly been too late for this long, although their rate and their number in
+/// hand were under so many times those of a calm node. Its rate is averaged over about so many seconds.
+pub const IN_VAIN: Duration = Duration::from_millis(800);
+pub const MORE_LANDED: f64 = 1.05;
+pub const MORE_IN_HAND: f64 = 2.0;
+pub const CALM_SMOOTHING: f64 = 4.0;
+/// It takes this long if its best rate was so many times that, as calls are then the likely cause.
+pub const IN_VAIN_AFTER_SURGE: Duration = Duration::from_secs(3);
+pub const SURGE: f64 = 1.7;
+/// A node that has not been calm is taken to manage this share of its best rate.
+pub const FEW_THROUGH: f64 = 0.4;
+/// So many times their lateness is then excused. Once less would do, that fades over this long, and ends at this share.
+pub const EXCUSE: f64 = 2.0;
+pub const EXCUSE_KEPT: Duration = Duration::from_secs(4);
+pub const EXCUSE_ENDED: f64 = 0.25;
+/// It fades over this long while a higher load takes this share of it.
+pub const USED_UP_KEPT: Duration = Duration::from_secs(2);
+pub const USED_UP: f64 = 0.75;
 /// The quickest are remembered for one to two such periods, and the best rate fades over one.
 pub const QUICKEST_KEPT: Duration = Duration::from_secs(30);
 /// Fewer landings say nothing, and none counts for longer than this.
@@ -90,7 +110,7 @@ pub const FOLLOW_UP: Duration = Duration::from_millis(25);
 /// room for this long.
 pub const FLOOD_WINDOWS: usize = 4;
 pub const LEAST_FLOOD: usize = 512;
-pub const FLOOD_TIME: Duration = Duration::from_secs(2);
+pub const FLOOD_TIME: Duration = Duration::from_secs(1);
 /// It then gets so many of its sponsor's turns for each that new work gets. That is more than an edit needs.
 pub const BEGUN_IN_A_ROW: u32 = 7;
 /// Calls that are stuck can keep the window full. Each time that it has had no room for this long, so many get in anyway.
@@ -106,8 +126,6 @@ pub const RATE_SMOOTHING: f64 = 3.0;
 pub const PRESSURE_TARGET: f64 = 0.016;
 pub const PRESSURE_RISE: f64 = 0.8;
 pub const PRESSURE_FALL: f64 = 0.4;
-/// A line at the door counts as that target if it takes this long. A call to another region takes about as much more.
-pub const SHORT_LINE: Duration = Duration::from_millis(40);
 /// A longer queue makes it rise up to so many times as fast.
 pub const PRESSURE_HASTE: f64 = 2.5;
 /// Word that other regions are overloaded too is believed for this long.

@@ -2,7 +2,7 @@
 //!
 //! There is no bound until calls have long had to queue for the processor, or [landings](super::landings) have long been
 //! late. The window then shrinks while either is past its target, and grows while neither is. Calls that only wait, as for
-//! another region, make it grow. Late landings also say how many calls are too many, so it drops by those at once.
+//! another region, make it grow.
 //!
 //! When other programs have the cores, even an idle thread is slow to start. Fewer calls would not shorten that wait, so
 //! it counts only as far as the node's threads have work. Nor would they shorten a stall of the view or of slow work, so
@@ -21,8 +21,6 @@ use crate::scheduler::tuning::*;
 
 pub struct Window {
     size: Option<f64>,
-    /// The most that it has lately allowed. What got in then may still be in hand.
-    widest: f64,
     steered: Instant,
     /// The seconds that calls and jobs have queued since then, and their number.
     queued: [(f64, f64); QUEUES],
@@ -32,14 +30,14 @@ pub struct Window {
     delay: f64,
     /// For how long that, or the lateness of landings, has mostly been above its target.
     standing: Duration,
-    /// The fewest and the most in hand since it was last steered.
-    in_hand: Option<(usize, usize)>,
+    /// The most in hand since it was last steered.
+    peak: usize,
     /// When it was last full.
     filled: Instant,
     pub busy: Busy,
     pub landings: Landings,
     pub pressure: Pressure,
-    /// When other regions last said that they are overloaded. Their lines come and go, and clients must not follow that.
+    /// When other regions last said that they are overloaded, unless they have since said otherwise.
     pub crowded_abroad: Option<Instant>,
     /// How many calls have been let in since it was last steered, and lately in a second.
     pub admitted: u32,
@@ -67,16 +65,15 @@ pub enum Queue {
 
 impl Window {
     pub fn new(now: Instant) -> Self {
-        let (size, queued, backed_up, delay, standing, in_hand) = Default::default();
+        let (size, queued, backed_up, delay, standing, peak) = Default::default();
         Self {
             size,
-            widest: 0.0,
             steered: now,
             queued,
             backed_up,
             delay,
             standing,
-            in_hand,
+            peak,
             filled: now,
             busy: Busy { threads: 1.0, cores: 1.0 },
             landings: Landings::new(now),
@@ -92,11 +89,6 @@ impl Window {
         self.size.map(|size| size as usize)
     }
 
-    /// Whether so many calls are more than it can have let in.
-    pub fn is_far_exceeded(&self, in_hand: usize) -> bool {
-        self.size.is_some() && in_hand > (FLOOD_WINDOWS * self.widest as usize).max(LEAST_FLOOD)
-    }
-
     pub fn delay(&self) -> Duration {
         Duration::from_secs_f64(self.delay)
     }
@@ -108,8 +100,7 @@ impl Window {
     }
 
     pub fn has_room(&mut self, in_hand: usize, now: Instant) -> bool {
-        let (fewest, most) = self.in_hand.unwrap_or((in_hand, in_hand));
-        self.in_hand = Some((fewest.min(in_hand), most.max(in_hand)));
+        self.peak = self.peak.max(in_hand);
         let is_full = self.size().is_some_and(|size| in_hand >= size);
         if is_full {
             self.filled = now;
@@ -117,15 +108,13 @@ impl Window {
         !is_full
     }
 
-    /// Does nothing until a tick has passed. `line` says how long those have waited who now get in.
-    pub fn steer(&mut self, now: Instant, line: impl FnOnce() -> Duration) {
+    /// Does nothing until a tick has passed.
+    pub fn steer(&mut self, now: Instant) {
         let Some(span) = Some(now - self.steered).filter(|&span| span >= TICK) else { return };
         let admitted = f64::from(std::mem::take(&mut self.admitted));
         let is_throttled = admitted + FEWEST_SAMPLES < THROTTLED * self.rate * span.as_secs_f64();
         self.rate = (self.rate * RATE_SMOOTHING + admitted) / (RATE_SMOOTHING + span.as_secs_f64());
-        let (queued, (trough, peak)) =
-            (std::mem::take(&mut self.queued), self.in_hand.take().unwrap_or_default());
-        let (trough, peak) = (trough as f64, peak as f64);
+        let (queued, peak) = (std::mem::take(&mut self.queued), std::mem::take(&mut self.peak) as f64);
         let [connection, thread, save, view, turn, job] =
             queued.map(|(seconds, count)| seconds / count.max(FEWEST_SAMPLES));
         // A view that is far behind applies long batches, and few reads end between them.
@@ -141,8 +130,7 @@ impl Window {
         let delay = busy * (connection + thread + save + job) + lasting * (view + turn);
         let kept = SMOOTHING / (SMOOTHING + span.as_secs_f64());
         (self.steered, self.delay) = (now, kept * self.delay + (1.0 - kept) * delay);
-        let verdict = self.landings.judge(self.busy.both(), self.size.is_some(), now);
-        let lateness = verdict.lateness;
+        let lateness = self.landings.judge(self.busy.threads.max(self.busy.cores), self.size.is_some(), now);
         let strain = lateness.max(self.delay / TARGET);
         let haste = if lateness > 1.0 { LATE_HASTE } else { 1 };
         // A pause of the whole process is not a long time of overload.
@@ -150,9 +138,11 @@ impl Window {
             true => (self.standing + span.min(2 * TICK) * haste).min(ONSET),
             false => self.standing.saturating_sub(span),
         };
-        let line = PRESSURE_TARGET * line().div_duration_f64(SHORT_LINE);
+        // Nobody is called back to a door that is shut.
+        let is_shut = self.size.is_some() && now - self.filled <= span;
+        let least = if is_shut { PRESSURE_TARGET * lateness.max(1.0) } else { 0.0 };
         // Writes that are slow while threads are idle wait for a disk, and another node has another.
-        self.pressure.steer(if peak >= LEAST_WINDOW { delay.max(save).max(line) } else { 0.0 }, span);
+        self.pressure.steer(if peak >= LEAST_WINDOW { delay.max(save).max(least) } else { 0.0 }, span);
         if self.crowded_abroad.is_some_and(|said| now - said < CROWDING_KEPT) {
             self.pressure = Pressure::NONE;
         }
@@ -179,16 +169,8 @@ impl Window {
             Some(_) if now - self.filled > CALM && self.standing.is_zero() => None,
             Some(size) if factor < 1.0 && is_throttled => Some(size),
             Some(size) if factor < 1.0 => Some((size.min(peak) * factor).max(LEAST_WINDOW)),
-            // Calls that have stayed in hand without straining the node only wait, and must not keep others out.
-            Some(size) if now - self.filled <= span && !is_backed_up => {
-                Some(factor * if self.standing.is_zero() { size.max(trough) } else { size })
-            }
+            Some(size) if now - self.filled <= span && !is_backed_up => Some(size * factor),
             size => size,
         };
-        self.widest =
-            self.size.map_or(0.0, |it| it.max(self.widest * (-span.div_duration_f64(FLOOD_TIME)).exp()));
-        if let Some((size, bearable)) = self.size.as_mut().zip(verdict.bearable(peak)) {
-            *size = size.min(bearable).max(LEAST_WINDOW);
-        }
     }
 }

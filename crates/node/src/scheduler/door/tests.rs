@@ -109,7 +109,7 @@ async fn a_stall_that_shuts_the_door_does_not_shrink_the_window() {
             (0..3).for_each(|_| window.note(Queue::Thread, Duration::from_secs_f64(queue)));
             window.admitted = admitted;
             window.has_room(1000, Instant::now());
-            window.steer(Instant::now(), Duration::default);
+            window.steer(Instant::now());
         }
         window.size().unwrap()
     };
@@ -242,23 +242,19 @@ async fn a_flood_of_writes_leaves_its_own_sponsors_readers_a_share() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn late_landings_are_an_overload_sooner_if_the_node_is_busy() {
-    for (late, threads, cores, is_overloaded) in [
-        (25, 1.0, 1.0, false),
-        (100, 0.9, 0.9, true),
-        (100, 0.6, 0.7, false),
-        (400, 0.6, 0.7, true),
-        (400, 0.1, 1.0, false),
-    ] {
+async fn late_landings_are_an_overload_sooner_if_the_cores_are_busy() {
+    for (late, cores, is_overloaded) in
+        [(25, 1.0, false), (100, 1.0, true), (100, 0.3, false), (400, 0.3, true)]
+    {
         let door = Door::new();
         let _places = Vec::from_iter((0..100).map(|_| door.place()));
-        door.note_occupancy(Busy { threads, cores });
+        door.note_occupancy(Busy { threads: 0.2, cores });
         for probe in 0..300 {
             sleep(PROBE).await;
             door.note_landing(Duration::from_millis(if probe < 100 { 70 } else { 70 + late }));
             _ = (door.try_enter(Stage::Begun), door.tick());
         }
-        assert_eq!(door.has_window(), is_overloaded, "{late} ms at {threads} and {cores}");
+        assert_eq!(door.has_window(), is_overloaded, "{late} ms at {cores}");
     }
 }
 
@@ -270,9 +266,7 @@ async fn clients_are_sent_away_only_if_other_regions_have_room() {
         for _ in 0..300 {
             sleep(PROBE).await;
             door.note(Queue::Thread, Duration::from_millis(40));
-            if is_crowded {
-                door.note_crowded_abroad();
-            }
+            door.note_abroad(is_crowded);
             _ = (door.try_enter(Stage::Begun), door.tick());
         }
         assert_eq!((door.has_window(), door.pressure()), (true, if is_crowded { 0 } else { 100 }));

@@ -123,7 +123,7 @@ def start(host: Host, options: Options) -> None:
         if options.new_disks:
             ogv(options, "node", folder, "--new-disk")
             if options.packs:
-                (options.packs / name).mkdir(parents=True)
+                (options.packs / name).mkdir(parents=True, exist_ok=True)
                 (folder / "data/packs").symlink_to((options.packs / name).resolve())
         listen = options.listen or host.address
         command = [
@@ -300,7 +300,7 @@ OPTIONS: dict[str, dict[str, Any]] = {
     "--out": {"type": Path, "required": True, "help": "a directory for what this step writes"},
     "--port": {"type": int, "default": 7420, "help": "a host's first port; each node takes two"},
     "--placement": {"choices": ["global", "regional"], "default": "global"},
-    "--new-disks": {"action": "store_true", "help": "for the cluster's first start only"},
+    "--new-disks": {"action": "store_true", "help": "for the first start on these disks"},
     "--packs": {
         "type": Path,
         "help": "with --new-disks, keep the packs in this directory, apart from the views",

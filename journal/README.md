@@ -16,16 +16,42 @@ kept up to date, so their figures belong to the commits that they name, and a la
 | [Version 0.2 on separate machines](whole-changes-at-scale.md) | Why it carries a quarter of the load that 0.1 did, and what to try |
 | [What the fixes of 0.3.0 cost](what-the-fixes-cost.md) | Both releases in turn, on one machine |
 
+## Why bugs happened
+
+Each area has one page on its few causes, with links to cases. [The index](bugs/README.md) has every case.
+A model grouped them by the cause that each case's page states. The groups were not counted, and some cases fit none.
+
+| Area | Its main causes |
+|---|---|
+| [Decisions](causes/decisions.md) | Lines known by their text, and sides pieced together from several moments |
+| [Undo](causes/undo.md) | What an undo could not know, and copies that were not tied to their originals |
+| [Whole changes](causes/whole-changes.md) | Races between a check and a save, and judgements made on a partial view |
+| [Branches and review](causes/branches.md) | A second implementation of main's rules, and a gate that saw less than the merge did |
+| [Working copies](causes/working-copies.md) | Guessing intent from a disk, and held work that lives in two places |
+| [Git](causes/git.md) | Two histories that share no identities |
+| [Clients](causes/clients.md) | Outcomes that were inferred, repeats, and what a caller had really seen |
+| [Watches and history](causes/watches-and-history.md) | Events worked out from two looks, and an order that the repository does not have |
+| [Backups](causes/backups.md) | History replayed as if it were live, and losses that nobody noticed |
+| [Keys](causes/keys.md) | A key confused with its grant, refusals that were not final, and clocks |
+| [The feed and the layout](causes/feed-and-layout.md) | Waiting for what cannot come, and health that was declared too soon |
+| [Crashes and limits](causes/crashes-and-limits.md) | Bounds on the wrong quantity, and a fast path that differed from the rule |
+| [Large text](causes/large-text.md) | Second paths that only large files take |
+| [The web page](causes/web-page.md) | What the page showed, and what it forgot |
+| [Checks](causes/checks.md) | Excuses that also let wrong answers pass, and scenes that rested on timing |
+
 ## Version 0.6
 
 | Page | About |
 |---|---|
+| [What old conflicts cost](what-old-conflicts-cost.md) | Versions that pushed tracks out of memory, and lists that asked every view for too much |
 | [A file with thousands of old conflicts](a-file-with-old-conflicts.md) | How a busy file lost its earlier versions, and why some news waits |
+| [The last full runs](the-last-full-runs.md) | 30,000 a second on 48 machines: the table again, three more causes, and what stands in the way |
 | [Where the time goes at full size](where-the-time-goes.md) | 30,000 a second on 24 machines: the limit, the tail, and six costs that grew with the delay |
 | [What a full machine waits for](a-full-machine.md) | Too many workers, locks held without a core, and why 20,000 a second is still missed |
 | [The door](the-door.md) | Why only new work waits, how sponsors take turns, and what an overload still costs |
 | [A door without excuses](a-door-without-excuses.md) | Why the lateness that a node allows goes by how busy it is, and when clients should go elsewhere |
 | [Upgrading one region at a time](upgrading-by-regions.md) | Why not a switch of all nodes at once, which calls are frozen, and what was left out |
+| [Dissolving a group](dissolving-a-group.md) | Where a retired group's packs go, who checks that they have arrived, and what is refused |
 | [Applying in lanes, and decoding once](applying-in-lanes.md) | The serial limit of a view, and why it still keeps its own text |
 | [From a client's frame to a saved pack](the-nodes-plain-path.md) | Signatures, a lone edit's short way, the tick, and why threads do not work in rounds |
 | [A ledger of the nodes, and the costs that grow with delay](a-ledger-of-the-nodes.md) | Why no stage holds the gap, calls that branch out, and why a change displaces no edit |
@@ -39,6 +65,24 @@ kept up to date, so their figures belong to the commits that they name, and a la
 | [Git as a client](git-push.md) | A helper that only pushes, one copy of each line, and branches in the mirror |
 | [A cheap conflict](a-cheap-conflict.md) | What a decision used to read, what it reads now, and what was not worth building |
 | [The first run on separate machines](short-run-of-0.6.md) | Why twelve nodes cost no more than six did, and how one slow node holds up its region |
+| [Counting a decision's lines](counting-a-decisions-lines.md) | Why a keep is refused and not mended, and how seldom |
+| [A crowd of rival changes](crowd-of-rivals.md) | Why hundreds of rivals, contended moves and a much-used path stalled nodes, and what still grows |
+| [Finding a conflict that has gone](finding-a-conflict-that-has-gone.md) | Why one late decider cost a region many cores, and the list of all conflicts did not |
+| [A mirror's first parents are cuts](first-parents-are-cuts.md) | Merges for steps of several commits, and a commit for each branch |
+| [Planning from facts](planning-from-facts.md) | Decisions and undos with no reads of their own, and what random stories then found |
+| [The time of a build](time-of-a-build.md) | What boxing and link-time optimisation cost and gain, and the small build |
+| [What a region keeps of an operation](what-a-region-keeps.md) | The bytes by kind, checkpoints that make way, and what a restart loads |
+| [A move in two changes](a-move-in-two-changes.md) | When a keep reads the rival's other changes, and what random stories still find |
+| [A decision's dry run](a-decisions-dry-run.md) | How its diff is made on main and on a branch, and when `--merge` is suggested |
+| [Who has cut a line](who-cut-a-line.md) | Why the node is asked, what that costs, and what it cannot tell |
+
+## Version 0.5
+
+That release only fixed bugs.
+
+| Page | About |
+|---|---|
+| [The long runs of 0.5](long-runs-of-0.5.md) | What 14,000 seeds of the simulator found |
 
 ## Version 0.4
 
@@ -46,7 +90,6 @@ These replace what the pages below say on the same subjects.
 
 | Page | About |
 |---|---|
-| [The time of a build](time-of-a-build.md) | What boxing and link-time optimisation cost and gain, and the small build |
 | [The time of CI](time-of-ci.md) | Which cores were idle, and what now runs side by side |
 | [Nodes drive claims, and a witness publishes](witnesses.md) | How nodes land a change, so that no fault takes it back |
 | [A change in doubt](a-change-in-doubt.md) | What the rest of a cluster does when a change's driver and a witness fail together |
@@ -65,6 +108,7 @@ These replace what the pages below say on the same subjects.
 | [The order of the log](log-order.md) | Why each state along the log is a tree to test |
 | [A write outlives a region, wherever the seats are](outliving-a-region.md) | What a write waits for with two regions |
 | [A client has one watch](one-watch.md) | How notices reach an author through one node |
+| [What a watcher has missed](what-a-watcher-missed.md) | Every way into the replay of its files, and how each was ended or bounded |
 | [What many nodes cost](many-nodes.md) | Ticks and packs, and the test that counts |
 | [The admission window](admission-window.md) | How an overloaded cluster goes on landing |
 | [Slow and thawed nodes](slow-nodes.md) | Why one slow node set its region's rate, and how load leaves it |
@@ -72,17 +116,13 @@ These replace what the pages below say on the same subjects.
 | [The calls that a conflict takes](calls-of-a-conflict.md) | Landing and deciding a held edit in three calls |
 | [What a change to several files costs](cost-of-a-change.md) | Where the time of a change to several files goes |
 | [A change's look comes with its votes](look-by-votes.md) | How a change lands in two round trips, and lets a rival go first |
-| [A crowd of rival changes](crowd-of-rivals.md) | Why hundreds of rivals, contended moves and a much-used path stalled nodes, and what still grows |
-| [Finding a conflict that has gone](finding-a-conflict-that-has-gone.md) | Why one late decider cost a region many cores, and the list of all conflicts did not |
 | [Serving a crowded file](serving-a-crowded-file.md) | What lists, sides and decisions cost where a thousand conflicts are open |
 | [One release at a time](one-release-at-a-time.md) | What old releases are owed |
 | [The promises at level 5](promises-at-level-5.md) | Every run of the check of promises |
 | [The main job on real input](real-input.md) | The main job on a public repository, under faults |
 | [The long runs of 0.4](long-runs-of-0.4.md) | What 3.7 million steps of the account and 14,000 seeds of the simulator found |
-| [The long runs of 0.5](long-runs-of-0.5.md) | What 14,000 seeds of the simulator found |
 | [A cheaper client](a-cheaper-client.md) | What the client and the generator cost, and `log --grep` |
 | [A mirror that keeps up](a-mirror-that-keeps-up.md) | One commit for a rush, packs, and tags |
-| [A mirror's first parents are cuts](first-parents-are-cuts.md) | Merges for steps of several commits, and a commit for each branch |
 | [Reading a long history](reading-a-long-history.md) | `log`, `git at`, `sync` and `clone` beside Git, on 70,000 commits |
 | [Serving a request](serving-a-request.md) | The allocator, busy connections, and finding a path |
 | [What level 5 costs](what-level-5-costs.md) | This version and 0.3.0 in turn |
@@ -114,9 +154,6 @@ These replace what the pages below say on the same subjects.
 |---|---|
 | [Driving a claim](driving-a-claim.md) | Landing a whole change in two calls |
 | [A line is the edit that first wrote it](a-line-and-its-writer.md) | What makes two lines the same line |
-| [Counting a decision's lines](counting-a-decisions-lines.md) | Why a keep is refused and not mended, and how seldom |
-| [Who has cut a line](who-cut-a-line.md) | Why the node is asked, what that costs, and what it cannot tell |
-| [Planning from facts](planning-from-facts.md) | Decisions and undos with no reads of their own, and what random stories then found |
 | [Bringing a line back only once](reviving-lines.md) | Why two decisions cannot both restore one line |
 | [Deciding only what was seen](deciding-what-was-seen.md) | How `decide` knows what its user was shown |
 | [A merged file that undoes unseen work](merged-files.md) | When a merged file is refused |
@@ -148,7 +185,6 @@ These replace what the pages below say on the same subjects.
 | [What an operation of the peak costs](cost-of-the-peak.md) | Why one busy project swamped a cluster, and the cache on disk |
 | [The view's table: an LSM tree, a B-tree or memory](the-views-table.md) | Three ways to keep the indexes |
 | [Old text: kept in the view, or fetched from the stores](old-text.md) | Whether a region needs each edit twice |
-| [What a region keeps of an operation](what-a-region-keeps.md) | The bytes by kind, checkpoints that make way, and what a restart loads |
 | [Taking in an edit, and large work beside it](taking-in-an-edit.md) | What applying an edit costs |
 | [Finding conflicts, and telling their authors](finding-conflicts.md) | The index of open conflicts, and notices in place of polling |
 | [Keeping the hot file from taking the cluster](hot-file.md) | One file that hundreds of agents edit |
@@ -163,6 +199,8 @@ These replace what the pages below say on the same subjects.
 |---|---|
 | [Hubs, leaves and ticks](hubs-and-ticks.md) | A feed whose cost does not grow with the cluster |
 | [Reading a busy file as it was a moment ago](reading-the-past.md) | Versions of a track, for reads at recent cuts |
+| [Draining after a partition](draining-after-a-partition.md) | What a heal costs with each placement |
+| [Restarting while a seat is down](restarting-without-a-seat.md) | Why no disk can vouch for itself, and a tally in memory |
 | [Small regions, backlogs and filling disks](small-regions-and-backlogs.md) | No leaves up to eight nodes, decoding once, stalls and memory |
 | [Followers](followers.md) | The earlier design for large clusters, which hubs replaced |
 | [Sharing packets](sharing-packets.md) | What a packet costs on small machines |
@@ -189,6 +227,7 @@ These replace what the pages below say on the same subjects.
 | [The web page](web-page.md) | Guarding a page that can sign |
 | [Searching without an index to keep](search.md) | Finding a word in every file, at no cost to landing |
 | [A million expired keys](a-million-keys.md) | Keeping grants out of memory |
+| [Rotating a key, and repairing after a rogue](rotating-and-repairing.md) | Who may take over a key's agents, and what a thief could have gained |
 
 ## Checking
 
@@ -203,6 +242,7 @@ These replace what the pages below say on the same subjects.
 | [Planted bugs](planted-bugs.md) | Showing that each check can fail |
 | [Evidence that replicas agree](evidence-that-replicas-agree.md) | Fixes taken out, fresh histories, a rebuilt view, and each release's data |
 | [Stricter checks](stricter-checks.md) | Excuses that were wider than the manual's |
+| [The promises of 0.6, listed afresh](promises-of-0.6.md) | What had no judge, what the new ones found, and the runs with no verdict |
 | [Suspected losses](suspected-losses.md) | What came of each suspicion that had no script |
 | [Contradictions in the manual](contradictions-in-the-manual.md) | Which side of each was right |
 | [The load generator](load-generator.md) | A benchmark that cannot hide a stall |

@@ -1,7 +1,7 @@
 # A mirror that keeps up
 
 The Git mirror made 100 commits a second, and after 10 s at 1,000 operations a second it was 94 s behind. Now it stays within about 2 s of that load.
-The aim is 5 s at 10,000. [Performance](../docs/performance.md#the-mirror) says what has been measured.
+The aim is 5 s at 10,000. [Performance](figures-of-0.4.md#the-mirror) says what has been measured.
 
 ## The choices
 

@@ -144,7 +144,7 @@ So it now fetches whole operations. The likeliest cause is the fixes that have a
 
 **This section is only read, at `4b6895b8`, and not measured.** No build left out a single fix, and no calls were counted. The reading followed the new fetches of operations in `crates/repo/src` that lands and decisions reach. It did not cover branches, most of undos, or the nodes.
 
-The likeliest cause is `aebf5cad`, "Lose no line or path in decisions and undos", in what is now [`moved_lines.rs`](../crates/repo/src/deciding/moved_lines.rs). That runs when a decision keeps a held side, as the generator's authors do in up to half of their first decisions.
+The likeliest cause is `aebf5cad`, "Lose no line or path in decisions and undos", in what is now [`moves/in_decision.rs`](../crates/edit/src/moves/in_decision.rs). That runs when a decision keeps a held side, as the generator's authors do in up to half of their first decisions.
 
 - Before, it fetched only the operations of later writers in the contested stretch, of which there are none as a rule.
 - Now it also fetches each claimed rival in the tree. If that adds lines, it fetches the rival's whole change, and traces the removed lines of every edit in it, in all its files.

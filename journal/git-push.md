@@ -35,7 +35,10 @@ That costs the nodes a look at every open branch, which no other push does. The 
 **A tip's id is not enough either.** A push named only its tip. So when a colleague pushed an earlier commit of it, or went on from one, nothing knew that commit, and a list got its entry twice.
 An operation has no room for a label for each commit. But two histories that share a commit share its ancestors, so a push names its oldest commits too: one, unless it has merged several lines of work.
 The first version asked for a branch's merges twice for each earlier push, where once had been too often already. A push of 30 commits then made 86 writes in place of 57, and the test that kills it at each write never ended. It now asks once for each name, and makes 29.
-A merge is not counted among them, or two branches that begin after one `git pull` would refuse each other. A pick by another key has a new id and a new author, and is still an entry of its own.
+A merge is not counted among them, or two branches that begin after one `git pull` would refuse each other.
+
+**A pick by another key** has a new id and a new signer, so the list got its entry twice. But Git keeps the commit's author, and changes only its committer. A push with such a commit is refused for anyone's equal entry.
+It also has a label for that author, by which the original finds it if that is pushed second. Two authors who each write the same entry still get two. A pick with `--reset-author` is a commit of one's own.
 
 A push that had no answer can also arrive after a later one from another clone. Nodes already refuse late work that would displace anything, but an entry displaces nothing. So they refuse a late push beside any newer one.
 

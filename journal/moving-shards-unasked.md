@@ -16,6 +16,24 @@ None of the alternatives was built.
 - **Few receivers, and a rest after each move.** Each receiver has the stores decode all of history once. At 80 million operations we estimate that at several minutes of a core.
 - **A node with no shards gets none.** The layout has no room to record that a node was drained, so that stands for it. The price is that a node which comes back after 10 minutes needs a `rebalance`.
 
+## What the full load showed
+
+The first thresholds had only been tried on made-up loads. On 24 machines they failed both ways.
+
+| What happened | Why | Now |
+|---|---|---|
+| After every node had stalled for 10 to 60 s, three of a region had no shards, and the hot file's had 64 | We infer this from the code. When the three nodes of any one shard had been silent for 20 s, one of them lost all its shards, for good. They went to whoever used least, which a stalled or catching-up node does. | Only the orphaned shards move, after 20 s and 5 more for each GiB of packs. A node that answers a vote's call is not silent. Receivers are never the hot file's node or one far busier than most, if there is another. |
+| Hosts took 45% of four machines for minutes. Each held up its region, and nothing moved. | Those nodes used only 25 to 32% of their cores themselves | A node's load counts stolen time, which is taken to grow with its work. Several nodes of a region may shed in one move. |
+| The hot file's node, at 50%, was never relieved | The bound was 65%. By then history is long, and a move is dear. | It is 45% at first, and rises to 70% at 20 GiB |
+
+Two more faults were found by reading. The hot file has fewer edits than a popular directory, so its shard was not sure to count as the busiest, and could have been moved: the most contested file now stays too.
+And one slow answer, from any node, started the count of looks again. A node now has to be crowded at three quarters of them.
+
+**A wrong guess.** We first let stolen time only keep shards away, as it seemed to come and go faster than they move. The run with the four slow machines said otherwise.
+
+The decisions are a function of the answers and the time, and a seeded model of 24 nodes runs them for 40 minutes: a hot file, hosts that steal for seconds or for minutes, overloads, stalls and lost nodes.
+With hosts that change every ten minutes, a fixed bound of 45% moved shards about as often as the rests allowed, which is why it rises. On three real nodes of one core each, under a hot file, its node went from 85 shards to 39 within 50 s, and no answer was wrong.
+
 ## What is not known
 
-The choice of shards is tested on made-up loads, and the loss of a node in the simulator. The thresholds were not tried under a full load.
+The model does not charge for a move. A node that is busy with the hot file alone has nothing left to shed, so a slow host there still holds up its region.

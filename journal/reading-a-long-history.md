@@ -1,6 +1,6 @@
 # Reading a long history
 
-On `golang/go`, `git at` took 14 s, and `log --grep` nine times as long as Git's. [Performance](../docs/performance.md#a-long-history) has the figures against the targets.
+On `golang/go`, `git at` took 14 s, and `log --grep` nine times as long as Git's. [Performance](figures-of-0.4.md#a-long-history) has the figures against the targets.
 All of these are from a machine with three or four times more work than cores.
 
 | Case | Cause | Change | Before | After |

@@ -35,7 +35,7 @@ The second would still shorten the stop of a small cluster, and nothing here sta
   A lease from one of them would need a timeout, and to refuse one release would stop a mirror for hours. A cluster on one release makes no such call.
 - **A client whose only region was down was told to upgrade,** and for good if it was just starting. A refusal is now the error only if no other node is worth trying again.
 - **With four regions, one may have no seat.** `cluster status` sent clients to the new release while only that region had it, where no write was taken. It now waits for a region with a seat, and leaves none without one to the last.
-- One seed that a test pins had gained an upgrade, whose restarts would clear the queue that it is about. It is now run both ways.
+- One seed that a test pins had gained an upgrade, whose restarts would clear the queue that it is about. Every seed is now [run both ways](dissolving-a-group.md#a-fault-must-not-replace-others).
 
 ## What was left out
 

@@ -99,3 +99,8 @@ All are of one kind: work whose cost follows the rate or the delay, and which ad
 - **The p99 beyond the round trip** was 198 ms for one file when calm, against 60. The hosts took 11% of the machines' time, and we could not tell that apart.
 
 Not run: `fleet` on 192 cores, a partition on the later builds or with `regional` placement, 60,000 a second, and 1,000 nodes.
+
+## The next questions
+
+3. Does the code with all six cures hold 30,000 from an empty cluster to 80 million, through the five faults? It has only run on a cluster that earlier builds had left behind. The hot file's node needs up to five cores, so the machines keep eight.
+4. What do `fleet`, a region's partition and a backup cost on such machines?

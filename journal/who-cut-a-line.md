@@ -65,6 +65,8 @@ Many of the rest bring back a line that no rival's side removes, presumably as a
 
 ## What it does not catch
 
+The first two were [mostly caught later](a-move-in-two-changes.md).
+
 - **A cut from one file and a paste into another, in two changes.** Nothing in the paste's file leads to the other. The rival author's log would, but that is a call to every node for nearly every keep. It takes a format in which a paste names its cut. It has a script.
 - **A held paste whose line is back,** if the file has several like it, if a race has displaced the cut, or if both of its neighbours have been rewritten since it came back. The last has a script.
 - **A line that has gone to another file,** more than 1,024 unsearched edits after the read.

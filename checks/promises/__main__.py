@@ -30,6 +30,7 @@ def parse() -> argparse.Namespace:
     add("--rate", type=int, default=240, help="edits a second in the steady load")
     add("--troupes", type=int, default=20, help="how many scenes are played at once")
     add("--bench", type=int, default=0, metavar="RATE", help="run `ogv bench` at this rate as well")
+    add("--reading", type=int, default=45, metavar="SECONDS", help="the least time to allow for reading back")
     add("--keep", action="store_true", help="keep the record and the nodes' logs, even if nothing is broken")
     add("--judge", type=Path, metavar="RECORD", help="only judge a record that was kept")
     add("--show", metavar="SCENE", help="with --judge: tell the story of one scene, such as s/claims-3004")

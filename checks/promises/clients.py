@@ -95,6 +95,13 @@ class Actor:
                     call = partial((repo or self.repo).send, error.change)  # type: ignore[assignment]
                 time.sleep(0.2)
 
+    def cli(self, *args: object, key: str = "") -> Any:
+        return self.site.cli("--timeout", 8, *args, "--url", self.url, "--key", key or self.key)
+
+    def command(self, *args: object, key: str = "") -> Any:
+        """Runs `ogv` until it has an answer."""
+        return self.retry(partial(self.cli, *args, key=key))
+
     def close(self) -> None:
         if self.server:
             self.server.kill()

@@ -10,7 +10,7 @@ from .formats import decode_token, encode_token
 from .judge import CHECKS, Judge
 from .judge.history import History, Intent, Step, own_lines
 from .judge.lines import acts
-from .record import Event
+from .record import Event, markers
 
 Spoiler = Callable[[History], object]
 SPOILERS: dict[str, Spoiler] = {}
@@ -111,9 +111,9 @@ def calls_end(h: History) -> None:
 
 @spoiler
 def landed_means_landed(h: History) -> None:
-    for intent, _ in races(h):
-        assert intent.ack
-        intent.ack["held"] = False
+    for intent in (i for chain in h.scenes.values() for i in chain[-1].waiting):
+        if intent.ack:
+            intent.ack["held"] = False
 
 
 @spoiler
@@ -209,6 +209,12 @@ def equal_edits(h: History) -> None:
 def entries_land(h: History) -> None:
     step = next(c[-1] for scene, c in h.scenes.items() if scene.startswith("s/list") and len(c) > 1)
     erase(step, step.inside[-1].writes)
+
+
+@spoiler
+def never_blended(h: History) -> None:
+    step = next(c[1] for scene, c in h.scenes.items() if scene.startswith("s/generated") and len(c) > 1)
+    step.look["files"][first_file(step.look)] += "m0x0\n"
 
 
 @spoiler
@@ -366,6 +372,49 @@ def limited_keys(h: History) -> None:
 @spoiler
 def revoked_keys(h: History) -> None:
     next(e for e in h.of["trespass"] if e["code"] == "revoked_key")["code"] = "served"
+
+
+@spoiler
+def pushes_apply_once(h: History) -> None:
+    lines = h.of["git"][0]["lines"]
+    lines.append(next(line for line in lines if markers(line[0])))
+
+
+@spoiler
+def pushes_are_whole(h: History) -> None:
+    push = next(e for e in h.of["push"] if len(e["lines"]) > 1)
+    h.of["mirrored"][0]["files"] = {"f": push["lines"][0]}
+
+
+@spoiler
+def mirror_is_true(h: History) -> None:
+    h.of["mirrored"][0]["git"] = h.of["mirrored"][-1]["git"]
+
+
+@spoiler
+def mirror_keeps_up(h: History) -> None:
+    h.of["mirror-tip"][0]["git"].popitem()
+
+
+@spoiler
+def backups_miss_nothing(h: History) -> None:
+    h.of["backup"][-1]["token"] = h.of["backup"][0]["token"]
+
+
+@spoiler
+def backups_replay(h: History) -> None:
+    h.of["replayed"][-1]["sums"]["tree"] = "0"
+
+
+@spoiler
+def rotation_keeps_agents(h: History) -> None:
+    rotated = next(iter(h.of["rotated"]))
+    rotated["text"] = rotated["text"].partition("\n")[2]
+
+
+@spoiler
+def repair_takes_back(h: History) -> None:
+    next(iter(h.of["repaired"]))["text"] = h.of["rotated"][0]["text"]
 
 
 @spoiler

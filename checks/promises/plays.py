@@ -293,6 +293,12 @@ def listing(s: Scene) -> None:
     s.together(work)
 
 
+def generated(s: Scene) -> None:
+    """Edits race in a file that .ogvrules calls generated, most of them on lines that are far apart."""
+    s.cast(*ANY)
+    race(s, lambda _, files: Change(s.splices(files, 1)), (0, 0, 1))
+
+
 def hot(s: Scene) -> None:
     """Many agents edit one file for some seconds, and decide its conflicts as they go."""
     s.cast(Python, Python, Python, Web)
@@ -332,6 +338,7 @@ PLAYS = {
     "backwards": Play(backwards, 1, 1, 4),
     "copy": Play(copy, 1, 6, 4),
     "list": Play(listing, 1, 1, 2, ".list"),
+    "generated": Play(generated, 1, 1, 12, ".lock"),
     "sides": Play(sides, 0, 4, 4),
     "tested": Play(tested, 0, 3, 1),
     "stalled": Play(stalled, 0, 15, 1),

@@ -17,9 +17,10 @@ from pathlib import Path
 
 import ogv
 
-from . import keys, load, record, worker
+from . import fleet, keys, load, pushes, record, worker
+from .backups import Backups
 from .clients import Actor
-from .cluster import PATIENCE, Cluster, Failed, Site
+from .cluster import PATIENCE, REGIONS, Cluster, Failed, Site
 from .formats import Position, decode_token, encode_token, read_bundle
 from .graph import Graph
 from .record import Event, now
@@ -27,6 +28,7 @@ from .record import Event, now
 PROCESSES = 4
 OVERTIME = 75  # Seconds that the first round of faults may take beyond --seconds.
 STEPS = 48  # The most cuts at which one scene is read back.
+PUSHERS = [f"pusher-{region}" for region in REGIONS]
 SPAWN = multiprocessing.get_context("spawn")
 
 
@@ -68,13 +70,31 @@ class Run:
             admin.new_key(site.key(name), name=name, can_grant=name == "owner")
 
         with ThreadPoolExecutor(16) as pool:
-            list(pool.map(grant, [*names, "judge", "load", "owner", "outsider"]))
+            list(pool.map(grant, [*names, "judge", "load", "owner", "outsider", *PUSHERS]))
+        site.cli("key", "new", site.key("keeper"), "--name=keeper", "--admin", "--url", site.nodes[0]["url"])
         admin.revoke("outsider")
         self.paths = [f"load/{n}" for n in range(round(o.rate * load.PERIOD))]
-        admin.land(ogv.create(".ogvrules", "*.list=all\n"), message="load")
+        admin.land(ogv.create(".ogvrules", "*.list=all\n*.lock=whole\n"), message="load")
+        admin.land(*pushes.first_files(), message="load")
         # Files that are created together would share a node.
         with ThreadPoolExecutor(32) as pool:
             list(pool.map(lambda path: admin.land(ogv.create(path, "0\n"), message="load"), self.paths))
+
+    def errands(self) -> list[Callable[[], object]]:
+        """What users of Git and an operator do meanwhile. Each errand is run again and again."""
+        self.mirror, self.backups = pushes.Mirror(self.hire("judge", 1)), Backups(self.hire("keeper", 2))
+        follow = partial(worker.in_threads, self.log, "mirror", [self.mirror.follow])
+        (follower := threading.Thread(target=follow, daemon=True)).start()
+        self.undo.callback(follower.join)
+        self.undo.callback(self.mirror.closed.set)
+        pushers = [pushes.Pusher(self.hire(name, n), self.mirror, n) for n, name in enumerate(PUSHERS)]
+        keeper, rounds = self.hire("keeper", self.options.seed), itertools.count()
+        errands: list[tuple[str, Callable[[], object]]] = [
+            *(("push", pusher.push) for pusher in pushers),
+            ("backup", self.backups.take),
+            ("fleet", lambda: fleet.rotate_and_repair(keeper, next(rounds))),
+        ]
+        return [partial(worker.repeat, keeper, *errand) for errand in errands]
 
     def start_load(self) -> threading.Thread:
         writers = [self.hire("load", n) for n in range(9)]
@@ -84,6 +104,7 @@ class Run:
         ]
         jobs += [partial(load.probe, writers[0], node, self.edits) for node in self.site.nodes]
         jobs += [partial(worker.try_keys, self.hire("owner")), partial(keys.outsider, writers[0], "outsider")]
+        jobs += self.errands()
         thread = threading.Thread(target=worker.in_threads, args=(self.log, "load", jobs), daemon=True)
         thread.start()
         return thread
@@ -99,10 +120,18 @@ class Run:
         return process
 
     def schedule(self) -> Iterator[str]:
+        kinds = self.options.faults
+        if (
+            self.options.placement == "regional"
+        ):  # An upgrade stops such a cluster, and it has no group to spare.
+            kinds = [kind for kind in kinds if kind not in ("upgrade", "dissolve")]
+        yield from self.rounds([kind for kind in kinds if kind != "dissolve"])
+        if "dissolve" in kinds:  # It comes last, as it leaves the others a smaller cluster.
+            yield "dissolve"
+
+    def rounds(self, kinds: list[str]) -> Iterator[str]:
         """Every kind of fault once, in an order that the seed picks, and then again while there is time."""
-        until, kinds = now() + self.options.seconds, self.options.faults
-        if self.options.placement == "regional":  # An upgrade stops such a cluster.
-            kinds = [kind for kind in kinds if kind != "upgrade"]
+        until = now() + self.options.seconds
         for turn in itertools.count() if kinds else []:
             for fault in self.dice.sample(kinds, len(kinds)):
                 if now() > until + (0 if turn or self.options.seconds < 100 else OVERTIME):
@@ -219,14 +248,14 @@ class Run:
     def read_back(self, token: str) -> None:
         path = self.site.root / "final.bundle"
         self.site.cli("bundle", "export", path, "--at", token, "--url", self.site.nodes[0]["url"])
-        auditor = threading.Thread(
-            target=worker.in_threads, args=(self.log, "audit", [partial(self.audit, token, path)])
-        )
+        audits = [partial(self.audit, token, path), partial(self.mirror.compare, token), self.backups.replay]
+        audits.append(partial(pushes.read_back, self.hire("judge"), token))
+        auditor = threading.Thread(target=worker.in_threads, args=(self.log, "audit", audits))
         auditor.start()
         bundle = read_bundle(path.read_bytes())
         jobs = self.plan_looks(bundle, token)
         self.say(f"reading back {sum(map(len, jobs))} cuts")
-        until = now() + max(45, self.began + 2 * self.options.seconds - now())
+        until = now() + max(self.options.reading, self.began + 2 * self.options.seconds - now())
         readers = [
             self.spawn(worker.read_back, n, token, jobs[n::PROCESSES], until) for n in range(PROCESSES)
         ]

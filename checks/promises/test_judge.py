@@ -107,6 +107,15 @@ def a_keep_omits_an_old_line_that_nobody_removed(r, is_faulty):
     r.look((1, 3, 4))
 
 
+def a_kept_delete_leaves_its_file(r, is_faulty):
+    r.edit("held", (1, 2, 3), (1, 4, 3))
+    r.events[-1]["held"] = True
+    r.look((1, 2, 3))
+    shown = conflict(contender("held", [2], [4], [2], "delete")) | {"kind": "name", "text": text(1, 2, 3)}
+    r.ask("keep", "decide", conflict=shown, how="keep", value="held")
+    r.look((1, 4, 3) if is_faulty else ())
+
+
 def a_removal_that_was_never_saved_gets_another_operation(r, is_faulty):
     r.edit("held", (1, 2, 3), (1, 2, 3, 4), via="cli")
     withdrawal = {"message": "Take back held work", "parents": ["held"]}
@@ -130,6 +139,7 @@ def an_undo_is_signed_anew_after_a_void(r, is_faulty):
         (a_held_undo_takes_a_line_out, lines.lines, "no_line_is_lost"),
         (only_a_stale_side_shows_a_line, lines.lines, "nothing_dropped"),
         (a_keep_omits_an_old_line_that_nobody_removed, lines.results, "decisions_do_as_told"),
+        (a_kept_delete_leaves_its_file, lines.results, "decisions_do_as_told"),
         (a_removal_that_was_never_saved_gets_another_operation, saved.saved, "saved"),
         (an_undo_is_signed_anew_after_a_void, saved.saved, "lands_once"),
     ],

@@ -164,6 +164,14 @@ def try_keys(owner: Actor) -> None:
                     raise
 
 
+def repeat(actor: Actor, what: str, errand: Callable[[], object]) -> None:
+    while not actor.site.stop.is_set():
+        with guarded(actor.log, what):
+            errand()
+            continue
+        time.sleep(1)
+
+
 def drain(actor: Actor, home: str, number: int) -> None:
     """Decides every conflict that is left in a scene, in any way that it takes."""
     scene = Scene("drain", number, [actor], actor.dice)

@@ -25,7 +25,7 @@ def test_the_histories_of_the_rust_tests_have_the_same_digests(tests, fewest):
         assert digests(operations(bundle)) == json.loads(bundle.with_suffix(".json").read_text()), bundle
 
 
-@pytest.mark.parametrize("version", ["v1", "v2", "v2-unconfirmed", "0.3", "0.4"])
+@pytest.mark.parametrize("version", ["v1", "v2", "v2-unconfirmed", "0.3", "0.4", "0.5"])
 def test_what_each_release_stored_has_the_same_digests(version, tmp_path):
     with tarfile.open(CRATES / f"cli/tests/cli/operating/stored-{version}.tar.gz") as archive:
         (tmp_path / "bundle").write_bytes(archive.extractfile("backup.bundle").read())

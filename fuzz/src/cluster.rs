@@ -126,6 +126,7 @@ impl Running {
             let (commit_interval, audit_interval) = (Duration::from_secs(1), Duration::from_secs(2));
             let node = Node::start(Config {
                 is_new_disk: true,
+                memory: None,
                 id: NodeId(id.into()),
                 layout: layout.clone(),
                 secret: [0; 32],

@@ -45,6 +45,7 @@ pub fn queries() -> impl Iterator<Item = Call> {
             subject: subject(),
             home,
             cursor,
+            began: None,
             wants_outlines: true,
             knows_own: false,
         }),
@@ -199,7 +200,11 @@ pub fn peer_calls() -> Vec<Vec<u8>> {
         let asked = cluster.0.asked.lock().clone();
         let calls = asked.iter().filter(|message| !message.starts_with(FEED_MARK));
         let mut seeds = Vec::from_iter(calls.map(|numbered| numbered[size_of::<u64>()..].to_vec()));
-        let shape = |seed: &Vec<u8>| (seed.get(2).copied(), seed.len());
+        // The release tells the pact from the other calls, and each numbers its own kinds.
+        let shape = |seed: &Vec<u8>| {
+            let ((_, _, release, kind), _) = codec::take::<(u16, u16, Release, u8)>(seed).unwrap();
+            (release, kind, seed.len())
+        };
         seeds.sort_by_key(shape);
         seeds.dedup_by_key(|seed| shape(seed));
         for seed in spelt_out(&token) {

@@ -1,6 +1,7 @@
 # Bugs
 
 Each of these pages says who found a bug, how it showed, its cause, its fix and its test. The testers that they name are models that did not write the code.
+This list is for searching. To read, start with [the causes in each area](../README.md#why-bugs-happened).
 
 <!-- Made by `python3 -m checks.indexes`. -->
 

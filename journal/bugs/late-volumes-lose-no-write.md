@@ -24,6 +24,19 @@ An older test replaces one of two regions, loses the other, and expects `cluster
 The cause above is only true of the directory: the machine can know. So the node's folder now notes where the data's volume is mounted, and the node refuses to start while nothing is mounted there. A disk that is mounted in the old one's place needs no person.
 The note goes by devices, and not by the table of mounts, since the unit's sandbox binds the directory onto itself whether or not the volume is there.
 
-**What is left.** A folder that is read-only, or fresh at each start, has no note, and both losses remain there, as known issues. A new group could wait for marks as an old one does, but no leaf from before 0.6 has one, so its group would take no write.
+**The end of the kind.** A folder that is read-only, or fresh at each start, has no note, and both losses remained there. Each came from a way in which a disk became lasting with nobody's word:
+as its group's only empty one, or as a seat of a new group. Those are gone, and so is the mark that `cluster outlive machine` implied. Only `--new-disk` makes an empty disk last, which is the table's last option.
+Its cost is met by an alarm once most seats are unmarked, and by letting a running node take the mark. `cluster up` marks a data directory that is missing from its own folder, since a mount point would be there, and never most of a group's.
+
+| Other option | Why not |
+|---|---|
+| Refuse to start on an unmarked empty directory | It would delete all of this. But one lost disk would keep its group without a spare until a person came. |
+| Count no vote of an unmarked disk | A group with one replaced disk could then not stand a restart. |
+| Have peers remember where each node's volume was mounted | It is the note's guess in another place. In a container the directory is always a mount. |
+
+The note stays, for what no mark can tell: an older copy of the data beneath the mount.
+An unmarked copy that restarts while its region is cut off offers none of its packs until the heal, as it does not keep how many of them a lasting disk had.
+
+The simulator had marked every disk at its second start, and any disk of a group whose packs no running view had. Now a replaced disk stays unmarked until an alarm asks. The alarm about founding is heeded only if the group has never had a pack, and has no marked majority.
 
 **Test.** `checks/bugs/tests/backups/two-late-volumes-lose-no-write.py`; `crates/store/tests/store/founding.rs`, for five shapes of group; and the simulator's story `late_volumes_hide_no_acknowledged_write`. The four scripts there that are named for `mount-points` use real mounts.

@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 
 from ..record import Event
-from . import lines, saved, service, whole
+from . import errands, lines, saved, service, whole
 from .history import STARVED, Case, History
 
 Judge = Callable[[History], Iterator[Case]]
@@ -20,6 +20,7 @@ CHECKS: dict[Judge, str] = {
     lines.lines: "nothing_dropped replaced_work_stays no_line_is_lost nothing_invented nothing_doubled true_authors",
     lines.equal_edits: "equal_edits",
     lines.entries: "entries_land",
+    lines.generated: "never_blended",
     lines.results: "edits_do_as_told decisions_do_as_told undo_restores losses_are_told",
     lines.rival_decisions: "rival_decisions",
     whole.whole: "whole claims_end",
@@ -29,6 +30,10 @@ CHECKS: dict[Judge, str] = {
     service.watchers: "watchers_keep_up authors_are_told authors_are_told_of_decided",
     service.mirrors: "watch_has_no_gaps",
     service.keys: "limited_keys revoked_keys",
+    errands.pushes: "pushes_apply_once pushes_are_whole",
+    errands.mirror: "mirror_is_true mirror_keeps_up",
+    errands.backups: "backups_miss_nothing backups_replay",
+    errands.fleet: "rotation_keeps_agents repair_takes_back",
     service.available: "serves_through_faults",
     service.recovery: "recovers nodes_become_ready no_alarms no_node_stops",
 }
@@ -46,6 +51,7 @@ def describe(h: History) -> None:
             i.event["conflict"]["kind"] for i in intents if i.what == "decide" and i.ops
         ),
         "undone": Counter(i.target.what for i in intents if i.target and i.ops),
+        "pushes": Counter("landed" if e["landed"] else "refused" for e in h.of["pushed"]),
         "faults": Counter(fault["name"] for fault in h.of["fault"]),
     }.items():
         print(f"{title}: " + ", ".join(f"{name} {count}" for name, count in counts.most_common()))

@@ -156,6 +156,14 @@ def entries(h: History) -> Iterator[Case]:
             yield Case("entries_land", not lacking, f"{lacking[:1]}: {intent} is not in the tree")
 
 
+def generated(h: History) -> Iterator[Case]:
+    """Until someone decides, a generated file is always a version that one author wrote."""
+    for chain in (chain for scene, chain in h.scenes.items() if scene.startswith("s/generated")):
+        for step in (step for step in chain if all(i.what == "edit" for i in step.inside)):
+            versions = {part["after"] for i in step.inside for part in i.event["parts"]}
+            yield Case("never_blended", versions >= {*step.look["files"].values()}, f"{news(step)}: a blend")
+
+
 def acts(h: History, chain: list[Step]) -> dict[Intent, tuple[Step, Step]]:
     """The scene just before and just after each request that nothing else came near."""
     spans: dict[Intent, list[int]] = defaultdict(list)
@@ -207,8 +215,15 @@ def decision_does(intent: Intent, before: Step, after: Step) -> Iterator[Case]:
             return any(undo.target is intent and not undone(undo) for undo in undos)
 
         wanted &= {m for i in before.waiting if not undone(i) for m in i.writes}
+    stays = set[str]()
+    if how == "keep" and conflict["kind"] == "name" and any(c["proposes"] == "delete" for c in kept):
+        # The file goes, with any lines that the same change has put in it.
+        sides = (side for c in kept for side in c["sides"] if side["path"] == conflict["path"])
+        doomed = {m for side in sides for m in markers(side["text"])}
+        wanted -= doomed
+        stays = (doomed | markers(conflict["text"])) & markers(after.look["files"].get(conflict["path"]))
     missing = sorted(wanted - set(after.tree))
-    right = not missing and (how != "drop" or before.look["files"] == after.look["files"])
+    right = not missing and not stays and (how != "drop" or before.look["files"] == after.look["files"])
     if how == "text" and conflict["kind"] == "content":
         right = after.look["files"].get(conflict["path"], value) == value
     detail = f"{after}: {intent} on a conflict of kind {conflict['kind']} has another result; not in the tree: {missing}"

@@ -22,7 +22,9 @@ def saved(h: History) -> Iterator[Case]:
             yield Case(
                 "saved", e["op"] in graph.ops, f"{e['op']} was acknowledged, and is not in the final bundle"
             )
-    for e in (e for kind in ("ack", "load", "read", "latest", "watch") for e in h.of[kind] if "token" in e):
+    for e in (
+        e for kind in ("ack", "load", "read", "latest", "watch", "backup") for e in h.of[kind] if "token" in e
+    ):
         yield Case(
             "tokens_last", graph.knows(e["token"]), f"the token of a {e['k']} names a pack that is gone"
         )

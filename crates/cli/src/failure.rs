@@ -38,6 +38,18 @@ impl std::fmt::Display for Held {
 
 impl std::error::Error for Held {}
 
+/// A failure that came while a JSON object was being printed. That is left open, and the error is its last member.
+#[derive(Debug)]
+pub struct WithinObject(pub anyhow::Error);
+
+impl std::fmt::Display for WithinObject {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(out)
+    }
+}
+
+impl std::error::Error for WithinObject {}
+
 pub fn is_closed_pipe(failure: &anyhow::Error) -> bool {
     let io = failure.chain().find_map(|cause| cause.downcast_ref::<io::Error>());
     io.is_some_and(|cause| cause.kind() == io::ErrorKind::BrokenPipe)
@@ -45,6 +57,7 @@ pub fn is_closed_pipe(failure: &anyhow::Error) -> bool {
 
 /// The code is that of the first [`ogv_core::Error`] among the causes.
 pub fn report(failure: &anyhow::Error, as_json: bool) -> ExitCode {
+    let (failure, start) = failure.downcast_ref().map_or((failure, '{'), |WithinObject(cause)| (cause, ','));
     if failure.is::<NothingFound>() {
         return ExitCode::FAILURE;
     } else if failure.is::<Held>() {
@@ -66,7 +79,7 @@ pub fn report(failure: &anyhow::Error, as_json: bool) -> ExitCode {
     let hint = ours.and_then(|error| error.hint.as_deref());
     let hint = hint.filter(|hint| hint.contains("`ogv ")).or(hint_for(code)).or(hint);
     if as_json {
-        print_json(json!(code), &message, hint, code.retryable());
+        print_json(start, json!(code), &message, hint, code.retryable());
     } else {
         output::to_stderr(style::BAD, "error", Safe::lines(&message));
         hint.into_iter().for_each(output::hint);
@@ -93,7 +106,7 @@ pub fn report_usage(usage: &clap::Error) -> ExitCode {
         return ExitCode::SUCCESS;
     }
     if std::env::args_os().any(|argument| argument == "--json") {
-        print_json(json!("usage"), usage.to_string().trim_end(), None, false);
+        print_json('{', json!("usage"), usage.to_string().trim_end(), None, false);
     }
     USAGE.into()
 }
@@ -147,9 +160,9 @@ fn instead_of_option(option: &str) -> Option<&'static str> {
     })
 }
 
-fn print_json(code: serde_json::Value, message: &str, hint: Option<&str>, retryable: bool) {
+fn print_json(start: char, code: serde_json::Value, message: &str, hint: Option<&str>, retryable: bool) {
     // Many programs show only the message, so it ends with the hint.
     let message = hint.map_or(message.into(), |hint| format!("{message}; {hint}"));
-    let error = json!({"error": {"code": code, "message": message, "hint": hint, "retryable": retryable}});
-    let _ = writeln!(Patient(io::stdout()), "{error}");
+    let error = json!({"code": code, "message": message, "hint": hint, "retryable": retryable});
+    let _ = writeln!(Patient(io::stdout()), r#"{start}"error":{error}}}"#);
 }

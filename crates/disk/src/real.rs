@@ -6,8 +6,10 @@ use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 
 use crate::lasting::{Place, Places};
 use crate::{Disk, File, Writes, blocking};
@@ -17,6 +19,19 @@ pub struct RealDisk {
     /// Shows that `root` is still the same directory. It stays open, so that no other file gets its inode.
     anchor: (fs::File, Arc<Place>),
     lasting: Arc<Places>,
+    syncs: Arc<Syncs>,
+}
+
+/// How long the last few took. Some write much, so only the least says how quick the disk is.
+#[derive(Default)]
+struct Syncs(Mutex<[Duration; 6]>);
+
+impl Syncs {
+    fn note(&self, time: Duration) {
+        let times = &mut *self.0.lock();
+        times.rotate_right(1);
+        times[0] = time;
+    }
 }
 
 impl RealDisk {
@@ -30,7 +45,12 @@ impl RealDisk {
         let (anchor, root) = (std::path::absolute(root.join(anchor))?, root.canonicalize()?);
         sync_name(&root)?;
         let lasting = Arc::<Places>::default();
-        Ok(Self { root, anchor: lasting.open(&anchor, || fs::File::open(&anchor))?, lasting })
+        Ok(Self {
+            root,
+            anchor: lasting.open(&anchor, || fs::File::open(&anchor))?,
+            lasting,
+            syncs: Arc::default(),
+        })
     }
 
     fn check_anchor(&self) -> io::Result<()> {
@@ -43,7 +63,13 @@ impl RealDisk {
 
     fn wrap(&self, name: &str, file: fs::File, lasting: Option<(Arc<Place>, Arc<Places>)>) -> Arc<dyn File> {
         let directories = self.directories(&self.root.join(name));
-        Arc::new(RealFile(Arc::new(OpenFile { file, lasting, directories, named: AtomicBool::new(false) })))
+        Arc::new(RealFile(Arc::new(OpenFile {
+            file,
+            lasting,
+            directories,
+            named: AtomicBool::new(false),
+            syncs: self.syncs.clone(),
+        })))
     }
 
     fn prepare(&self, name: &str) -> io::Result<PathBuf> {
@@ -96,6 +122,10 @@ fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 }
 
 impl Disk for RealDisk {
+    fn sync_time(&self) -> Duration {
+        self.syncs.0.lock().into_iter().min().unwrap_or_default()
+    }
+
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
         Ok(self.wrap(name, self.open_or_create(name)?, None))
     }
@@ -146,6 +176,7 @@ struct OpenFile {
     directories: Vec<PathBuf>,
     /// Whether the directories that lead to it have been synced.
     named: AtomicBool,
+    syncs: Arc<Syncs>,
 }
 
 struct RealFile(Arc<OpenFile>);
@@ -193,7 +224,9 @@ impl File for RealFile {
                 place.check_open(&open.file).and_then(|()| others.check_none_is_gone())?;
             }
             writes()?;
+            let began = Instant::now();
             open.file.sync_data()?;
+            open.syncs.note(began.elapsed());
             // A file whose directory is gone has no name to keep.
             if !open.named.load(Ordering::Acquire)
                 && unless_missing(sync_directories(&open.directories))?.is_some()

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use ogv_core::{
     Carried, Credit, Edit, EditId, FileId, FileView, Hunk, Lines, OpId, Piece, Signed, Source, SourceIx,
-    Span, count_lines,
+    Span, count_lines, split_lines,
 };
 use rustc_hash::FxHashMap;
 
@@ -156,6 +156,28 @@ fn splice(view: &mut FileView, own: SourceIx, edit: &Edit) {
     (view.total_lines, view.gaps, view.lines.origins) = (lines.len() as u32, runs(&gaps), runs(&lines));
 }
 
+/// The pieces that have some of the lines which an edit writes, cut to those.
+pub fn pieces_within(edit: &Edit, lines: Range<u32>) -> Vec<Piece> {
+    let (mut found, mut first) = (Vec::new(), 0);
+    for piece in edit.pieces() {
+        let (from, to) = (lines.start.max(first), lines.end.min(first + piece.line_count()));
+        found.extend((from < to).then(|| match piece {
+            Piece::Copy(span) => {
+                Piece::Copy(Span { start: span.start + from - first, count: to - from, ..*span })
+            }
+            Piece::Text(text) => {
+                let offset = |line: u32| {
+                    split_lines(text).take((line - first) as usize).map(<[u8]>::len).sum::<usize>()
+                };
+                Piece::Text(text.slice(offset(from)..offset(to)))
+            }
+            Piece::Blob(_) => piece.clone(),
+        }));
+        first += piece.line_count();
+    }
+    found
+}
+
 /// Each gap or line of some runs.
 pub fn items<E: Copy>(runs: &[Span<E>]) -> impl Iterator<Item = (E, u32)> {
     runs.iter().flat_map(|run| (run.start..run.start + run.count).map(|index| (run.edit, index)))
@@ -178,6 +200,6 @@ pub fn source_of(signed: &Signed, index: u32) -> Source {
 }
 
 /// For an edit of which only the id is known.
-fn source(edit: EditId) -> Source {
+pub(crate) fn source(edit: EditId) -> Source {
     Source { edit, author: OpId::default(), vouched: None, stamp: 0, receipt: Default::default() }
 }

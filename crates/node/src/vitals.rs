@@ -78,6 +78,12 @@ vitals!(
     sampled_files,
     relayed_slices,
     feed_messages,
+    watch_gaps,
+    watch_gaps_left,
+    recalls_before_start,
+    recalls_forgotten,
+    recalls_unsure,
+    recalls_too_many,
     rebuilds
 );
 

@@ -34,6 +34,12 @@ pub fn claim(directory: &Path, layout: &Layout, id: NodeId) -> Result<File> {
             other => return Err(other.into()),
         }
     }
+    make_own(directory, layout, id).map(|()| lock)
+}
+
+/// Fails unless the directory is this node's, or was blank.
+fn make_own(directory: &Path, layout: &Layout, id: NodeId) -> Result<()> {
+    let shown = directory.display();
     let own = Owner { cluster: format!("{:016x}", layout.cluster.0), node: layout.node(id).name.clone() };
     let advice = "give this node its own directory, or an empty one";
     if files::is_blank(directory)? {
@@ -42,7 +48,7 @@ pub fn claim(directory: &Path, layout: &Layout, id: NodeId) -> Result<File> {
         fail!(Invalid, "{shown} holds other files, and no {OWNER}; {advice}");
     }
     match files::read_toml::<Owner>(&directory.join(OWNER))? {
-        found if found == own => Ok(lock),
+        found if found == own => Ok(()),
         found if found.cluster == own.cluster => {
             fail!(Invalid, "{shown} holds the data of node {}, not of {}; {advice}", found.node, own.node)
         }
@@ -59,9 +65,12 @@ pub fn call_new(directory: &Path, layout: &Layout, id: NodeId) -> Result<()> {
 }
 
 /// The same for a node that has a `folder`, and may have had another directory called new. That mark no longer counts, as it
-/// may be on the mount point beneath this volume.
+/// may be on the mount point beneath this volume. The node may be running.
 pub fn call_new_instead(directory: &Path, folder: &Path, layout: &Layout, id: NodeId) -> Result<()> {
-    let _claim = claim(directory, layout, id)?;
+    match directory.join(OWNER).try_exists()? {
+        true => make_own(directory, layout, id)?,
+        false => drop(claim(directory, layout, id)?),
+    }
     files::write(&folder.join(NEW_DISK), format!("{:016x}\n", rand::random::<u64>()).as_bytes()).ok();
     files::write(&directory.join(NEW_DISK), &mark_in(folder).unwrap_or_default())
 }

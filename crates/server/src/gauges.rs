@@ -16,6 +16,15 @@ pub struct Gauges {
     disk: Mutex<Option<(Instant, u64)>>,
 }
 
+/// For how long the host of a virtual machine has kept one of its cores waiting, on average.
+fn stolen_seconds() -> Option<f64> {
+    const TICKS_PER_SECOND: f64 = 100.0;
+    let stat = std::fs::read_to_string("/proc/stat").ok()?;
+    let mut cores = stat.lines().take_while(|line| line.starts_with("cpu"));
+    let ticks: f64 = cores.next()?.split_whitespace().nth(8)?.parse().ok()?;
+    Some(ticks / TICKS_PER_SECOND / cores.count().max(1) as f64)
+}
+
 impl Gauges {
     pub fn new(data: PathBuf) -> Self {
         Self { data, disk: Mutex::default() }
@@ -26,6 +35,7 @@ impl Gauges {
         let free = rustix::fs::statvfs(&self.data).ok().map(|disk| disk.f_bavail * disk.f_frsize);
         let gauges = [
             ("cpu_seconds_total", Some(cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9)),
+            ("stolen_seconds_total", stolen_seconds()),
             ("resident_bytes", memory::resident().map(|(bytes, _)| bytes as f64)),
             ("disk_bytes", Some(self.disk_bytes() as f64)),
             ("disk_free_bytes", free.map(|bytes| bytes as f64)),

@@ -5,9 +5,11 @@
 
 mod agent;
 mod check;
+mod dissolve;
 mod faults;
 mod history;
 mod looking;
+mod marking;
 mod network;
 mod orders;
 mod overload;
@@ -43,7 +45,7 @@ impl Cast {
     pub const ALL: [Cast; 3] = [Cast::Untidy, Cast::Users, Cast::Reviewers];
 }
 
-/// What happened in one run.
+/// What happened in one seed's runs. The figures are those of the plain one.
 pub struct Run {
     /// The promise that was broken, and how.
     pub broken: Option<String>,
@@ -62,22 +64,38 @@ pub fn placement(seed: u64) -> Placement {
     World::new(seed).layout().placement
 }
 
+/// Work of an admin's that goes on amid the faults. It restarts nodes and mends faults, which may hide a bug. So it has a
+/// run of its own, after the seed's plain one.
+#[derive(Clone, Copy, PartialEq)]
+enum Chore {
+    Upgrade,
+    Dissolve,
+}
+
 /// Runs one seed on this thread, which must not be inside a Tokio runtime.
 pub fn run(seed: u64, cast: Cast) -> Run {
-    run_in(World::new(seed), cast)
+    let world = World::new(seed);
+    let chores = [
+        (Chore::Upgrade, upgrade::is_drawn(&world), &["upgrades"][..]),
+        (Chore::Dissolve, dissolve::is_drawn(&world), &["dissolves", "removals"]),
+    ];
+    let mut run = run_in(world, cast, None);
+    for (chore, _, counted) in chores.into_iter().filter(|(_, is_drawn, _)| *is_drawn) {
+        if run.broken.is_none() {
+            let mut again = run_in(World::new(seed), cast, Some(chore));
+            again.counts.0.retain(|what, _| counted.contains(what));
+            run.counts.merge(&again.counts);
+            run.story.extend([format!("and again, with {}:", counted[0])].into_iter().chain(again.story));
+            (run.broken, run.trace) = (again.broken, run.trace.rotate_left(1) ^ again.trace);
+        }
+    }
+    run
 }
 
-/// For a seed whose bug an upgrade would hide, as that starts every node afresh.
-pub fn run_without_upgrade(seed: u64, cast: Cast) -> Run {
-    let mut world = World::new(seed);
-    world.may_upgrade = false;
-    run_in(world, cast)
-}
-
-fn run_in(mut world: World, cast: Cast) -> Run {
+fn run_in(mut world: World, cast: Cast, chore: Option<Chore>) -> Run {
     let panics = panics::Watch::new();
     let outcome = catch_unwind(AssertUnwindSafe(|| {
-        scenario::play(&mut world, cast).and_then(|packs| check::promises(&world, &packs))
+        scenario::play(&mut world, cast, chore).and_then(|packs| check::promises(&world, &packs))
     }));
     let outcome = outcome.unwrap_or_else(|_| Ok(Counts::default()));
     let broken = panics.first().or_else(|| outcome.as_ref().err().map(|cause| format!("{cause:#}")));

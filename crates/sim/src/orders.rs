@@ -103,6 +103,7 @@ impl Nemesis {
         self.replaced.push(old);
         let site = world.machine(node).site;
         world.machine(node).site = world.new_site(world.network.regions[site]);
+        world.machine(node).memory = ogv_disk::MemoryDisk::new(0);
         world.lose_disk(node);
         world.start(node)?;
         if world.rng.gen_bool(0.8) {

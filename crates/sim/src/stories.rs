@@ -2,11 +2,13 @@
 
 mod budgets;
 mod claims;
+mod dissolves;
 mod doubts;
 mod feeds;
 mod late;
 mod layouts;
 mod levels;
+mod lists;
 mod losses;
 mod notes;
 mod stalls;

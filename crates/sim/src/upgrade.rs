@@ -10,10 +10,20 @@ use crate::faults::Nemesis;
 use crate::process::Time;
 use crate::world::World;
 
-/// One run in so many has an upgrade, if it has several regions.
-const RUNS: u32 = 5;
+/// One seed in so many has an upgrade, if it has several regions.
+const SEEDS: u32 = 5;
 /// Longer than a client remembers that a node has refused it, which a new process would not know.
 const OVERLAP: Time = 200;
+
+/// The chance that an upgrade's choices come from, unless the seed has none.
+fn draw(world: &World) -> Option<StdRng> {
+    let mut rng = StdRng::seed_from_u64(world.layout().cluster.0.rotate_left(32));
+    (world.layout().regions().len() > 1 && rng.gen_ratio(1, SEEDS)).then_some(rng)
+}
+
+pub fn is_drawn(world: &World) -> bool {
+    draw(world).is_some()
+}
 
 fn release(is_next: bool) -> Release {
     if is_next { Release::BUILT.played_next() } else { Release::BUILT }
@@ -52,12 +62,9 @@ impl World {
 impl Nemesis {
     /// Whatever other faults are in force stay so, and more come. No step waits for `ready`, and the cluster need not be
     /// one that can spare a region: that may cost time, but no promise.
-    pub fn perhaps_upgrade(&mut self, world: &mut World) -> Result<()> {
-        let mut rng = StdRng::seed_from_u64(world.layout().cluster.0.rotate_left(32));
+    pub fn upgrade(&mut self, world: &mut World) -> Result<()> {
+        let mut rng = draw(world).expect("this seed has one");
         let mut regions = Vec::from_iter(0..world.clients.len());
-        if !world.may_upgrade || regions.len() == 1 || !rng.gen_ratio(1, RUNS) {
-            return Ok(());
-        }
         world.history.lock().count("upgrades");
         if rng.gen_bool(0.7) {
             world.mend()?;

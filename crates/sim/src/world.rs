@@ -16,6 +16,7 @@ use rand::{Rng, SeedableRng};
 use tokio::task::JoinHandle;
 
 use crate::history::History;
+use crate::marking::{Marking, is_marked, unmarked_disk};
 use crate::network::Network;
 use crate::process::{Pid, Process, Site, Time};
 
@@ -56,7 +57,9 @@ pub struct World {
     pub tuning: Tuning,
     /// The regions whose nodes start on the next release.
     pub upgraded: BTreeSet<usize>,
-    pub may_upgrade: bool,
+    pub marking: Marking,
+    /// The group that is being dissolved, or has been.
+    pub dissolving: Option<usize>,
     pub sound_disk: DiskFaults,
     pub history: Arc<Mutex<History>>,
     pub story: Vec<String>,
@@ -68,6 +71,8 @@ pub struct Machine {
     pub site: Site,
     pub pid: Option<Pid>,
     pub disk: MemoryDisk,
+    /// What outlasts a process, and not the machine's power.
+    pub memory: MemoryDisk,
     /// An earlier state of the disk.
     pub backup: MemoryDisk,
     /// It has lost data and has not yet made up for it, so its group can lose no more.
@@ -157,7 +162,8 @@ impl World {
             admin,
             tuning,
             upgraded: BTreeSet::new(),
-            may_upgrade: true,
+            marking: Marking::default(),
+            dissolving: None,
             sound_disk: DiskFaults {
                 slowest_sync: Duration::from_millis(slowest_sync),
                 ..DiskFaults::default()
@@ -197,14 +203,17 @@ impl World {
 
     /// Gives the layout's new nodes their machines, and starts them.
     pub fn add_machines(&mut self) -> Result<()> {
-        for node in self.layout().ids().skip(self.machines.len()) {
+        for node in
+            Vec::from_iter(self.layout().members().filter(|id| usize::from(id.0) >= self.machines.len()))
+        {
             let region = self.layout().regions().iter().position(|it| *it == self.layout().node(node).region);
             let site = self.new_site(region.expect("a node is in a region"));
-            let (disk, backup) = (MemoryDisk::new(self.rng.r#gen()), MemoryDisk::new(self.rng.r#gen()));
+            let (disk, backup) = (MemoryDisk::new(self.rng.r#gen()), unmarked_disk(self.rng.r#gen()));
             self.machines.push(Machine {
                 site,
                 pid: None,
                 disk,
+                memory: MemoryDisk::new(0),
                 backup,
                 harm: None,
                 had_disk_trouble: false,
@@ -214,12 +223,14 @@ impl World {
         Ok(())
     }
 
-    /// Starts a node unless it runs. Its configuration may hold any layout that knows of it.
+    /// Starts a node unless it runs or is removed. Its configuration may hold any layout that knows of it.
     pub fn start(&mut self, id: NodeId) -> Result<()> {
-        let Machine { site, pid: None, disk, harm, .. } = self.machine(id) else { return Ok(()) };
-        // Nobody marks a disk that replaces a lost one, unless its group is still being set up.
-        let (site, disk, is_first_disk) = (*site, disk.clone(), *harm != Some(Harm::Forgot));
-        let is_new_disk = is_first_disk || self.is_in_an_unused_group(id);
+        if self.layout().node(id).is_removed() {
+            return Ok(());
+        }
+        let Machine { site, pid: None, disk, .. } = self.machine(id) else { return Ok(()) };
+        let (site, disk) = (*site, disk.clone());
+        let is_new_disk = is_marked(&disk);
         disk.set_faults(self.sound_disk);
         let (pid, release) = (self.new_process(site), self.release_of(self.network.regions[site]));
         let (born, began) =
@@ -235,6 +246,7 @@ impl World {
             secret: self.genesis.id.0,
             grant: Some(grant.sign(&self.admin)?.bytes),
             disk: Arc::new(disk),
+            memory: Some(Arc::new(self.machine(id).memory.clone())),
             network: self.network.socket(pid),
             seed: self.rng.r#gen(),
             tuning: Tuning { release, ..self.tuning.clone() },
@@ -253,19 +265,10 @@ impl World {
         Ok(())
     }
 
-    /// Whether its group has been added, and no view has a pack of it yet.
-    fn is_in_an_unused_group(&self, node: NodeId) -> bool {
-        let layout = self.layout();
-        let mut cuts = layout.ids().filter_map(|id| Some(self.status(id)?.cut));
-        layout.seat_of(node).is_some_and(|group| {
-            group >= self.layouts[0].layout.groups.len()
-                && !cuts.any(|cut| cut.iter().any(|last| layout.group_of(last.stream) == Some(group)))
-        })
-    }
-
     /// Ends a node's process. Its disk keeps what was written, synced or not.
     pub fn kill(&mut self, node: NodeId) -> Result<()> {
         self.check_alarms(node)?;
+        self.note_used_groups(node);
         if let Some(pid) = self.machine(node).pid.take() {
             self.processes.remove(&pid);
         }
@@ -277,6 +280,7 @@ impl World {
         self.network.vanished.extend(pid);
         self.kill(node)?;
         self.machine(node).disk = self.machine(node).disk.after_power_loss();
+        self.machine(node).memory = MemoryDisk::new(0);
         Ok(())
     }
 
@@ -307,6 +311,7 @@ impl World {
                 self.apart.entry(regions).or_default().push(self.now);
             }
         }
+        self.heed_alarms_about_disks();
         self.network.step(self.now, &self.processes);
         for process in self.processes.values_mut().filter(|process| !process.is_paused) {
             process.run(self.now, self.now + self.step);
@@ -363,7 +368,7 @@ impl World {
         futures::executor::block_on(task)?.map_err(|cause| cause.context(what.to_owned()))
     }
 
-    fn describe_nodes(&self) -> String {
+    pub fn describe_nodes(&self) -> String {
         let describe = |NodeStatus { node, health, layout_version, cut, lag, alarms, .. }| {
             let cut: Vec<_> = ogv_core::Cut::iter(&cut).map(|last| (last.stream, last.number)).collect();
             format!("\n  node {}: {health:?}, layout {layout_version}, lag {lag}, {cut:?} {alarms:?}", node.0)

@@ -48,6 +48,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         peers: Arc::new(Alone),
         seed: rng.r#gen(),
         is_new_disk: true,
+        memory: None,
     })?;
     while store.health() != Health::Ready {
         tokio::time::sleep(Duration::from_millis(1)).await;

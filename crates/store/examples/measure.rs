@@ -99,7 +99,15 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         let disk = Arc::new(RealDisk::new(&directory.path().join(disk))?);
         let peers = Arc::new(Wire { from: me, round_trips });
         Store::start_tuned(
-            Config { me, layout: layout.clone(), disk, peers, seed: rand::random(), is_new_disk: true },
+            Config {
+                me,
+                layout: layout.clone(),
+                disk,
+                peers,
+                seed: rand::random(),
+                is_new_disk: true,
+                memory: None,
+            },
             tuning,
         )
     };

@@ -1,7 +1,7 @@
 //! How far each log is known to be synced and saved, so that a start scans only what came after.
 //! It may be old or missing: that costs time, and no data.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use ogv_core::{Cut, Result, StreamId, codec, fail};
 use ogv_disk::Disk;
@@ -24,9 +24,9 @@ pub struct Catalog {
     /// All the packs of each group that is [closed](crate::message::Word::Closed). They have a file of their own.
     #[serde(skip)]
     pub closed: BTreeMap<u16, Cut>,
-    /// Set if the disk began empty and unmarked: the groups in which it has ceased to be provisional. It has a file of its own.
+    /// Whether the disk began empty and unmarked. An empty file says so, which no damage can spoil.
     #[serde(skip)]
-    pub began_empty: Option<BTreeSet<u16>>,
+    pub began_empty: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,11 +37,11 @@ pub struct Kept {
 
 impl Catalog {
     pub fn read(disk: &dyn Disk) -> Result<Self> {
-        Ok(Self { closed: read(disk, CLOSED)?, began_empty: read(disk, BEGAN_EMPTY)?, ..read(disk, NAME)? })
+        let began_empty = disk.read(BEGAN_EMPTY)?.is_some();
+        Ok(Self { closed: read(disk, CLOSED)?, began_empty, ..read(disk, NAME)? })
     }
 
     pub fn write(&self, disk: &dyn Disk) -> Result<()> {
-        self.note_beginning(disk)?;
         write(disk, NAME, self)?;
         if !self.closed.is_empty() && self.closed != read(disk, CLOSED)? {
             write(disk, CLOSED, &self.closed)?;
@@ -50,15 +50,8 @@ impl Catalog {
     }
 
     /// This must be on an empty disk before any pack is.
-    pub fn note_beginning(&self, disk: &dyn Disk) -> Result<()> {
-        if self.began_empty.is_some() && self.began_empty != read(disk, BEGAN_EMPTY)? {
-            write(disk, BEGAN_EMPTY, &self.began_empty)?;
-        }
-        Ok(())
-    }
-
-    pub fn is_provisional(&self, group: u16) -> bool {
-        self.began_empty.as_ref().is_some_and(|lasting| !lasting.contains(&group))
+    pub fn note_empty_beginning(disk: &dyn Disk) -> Result<()> {
+        Ok(disk.replace(BEGAN_EMPTY, &[])?)
     }
 }
 

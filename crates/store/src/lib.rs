@@ -12,6 +12,7 @@ mod record;
 mod replica;
 mod restore;
 mod store;
+mod tally;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,7 +22,7 @@ use futures::future::BoxFuture;
 use ogv_core::{Layout, NodeId, Result};
 use ogv_disk::Disk;
 pub use record::Record;
-pub use replica::AsOf;
+pub use replica::{AsOf, Holding};
 pub use restore::Restorer;
 pub use store::{Currency, Store};
 
@@ -51,6 +52,9 @@ pub struct Config {
     pub me: NodeId,
     pub layout: Arc<Layout>,
     pub disk: Arc<dyn Disk>,
+    /// A place that outlasts the process, and that is never put back to an earlier state, as the machine's memory is not.
+    /// With it, a seat that restarts can tell that its disk is current.
+    pub memory: Option<Arc<dyn Disk>>,
     pub peers: Arc<dyn Peers>,
     /// Fresh randomness, never used for an earlier start.
     pub seed: u64,

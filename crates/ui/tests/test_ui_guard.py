@@ -14,6 +14,7 @@ CALLS = [
     "file",
     "lines",
     "activity",
+    "top",
     "history",
     "operation",
     "conflicts",

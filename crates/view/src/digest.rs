@@ -11,7 +11,6 @@ use crate::content::{Contents, Effort};
 use crate::files::{File, Files};
 use crate::namespace::Namespace;
 use crate::operations::{Frontier, Operations};
-use crate::shards::without;
 use crate::storage::keys::path_and_file;
 use crate::storage::{FileIx, Key, Rows};
 use crate::timeline::{Snapshot, Tick, Timeline};
@@ -148,7 +147,7 @@ impl Digests {
         let mut running = self.running().clone();
         if !self.files.shards.are_all(shards) {
             let has_row = |ix, _: &File| self.state.hashed.read().contains_key(&ix);
-            for ix in self.files.select(without(ShardSet::ALL, shards), has_row) {
+            for ix in self.files.select(ShardSet::ALL.without(&shards), has_row) {
                 let (_, leaves) = self.rows.get::<Row>(Key::Leaves(ix))?.unwrap_or_default();
                 running.replace(self.files.get(ix).id, &leaves, &Leaves::default());
             }

@@ -8,7 +8,7 @@ use ogv_core::{Cut, Position, Result, ShardSet, TrackKind};
 use crate::View;
 use crate::conflicts::Stir;
 use crate::files::File;
-use crate::shards::{Gain, without};
+use crate::shards::Gain;
 use crate::storage::{FileIx, Space};
 use crate::timeline::Tick;
 
@@ -64,7 +64,7 @@ impl View {
         let unsure = self.files.select(shards, may_conflict);
         self.operations.forget_recent();
         self.sets.forget_spells(tick);
-        self.conflicts.notices.lock().miss(&self.timeline.now());
+        self.conflicts.notices.lock().miss(shards.iter(), &self.timeline.now());
         let (mut table, mut index) = (self.files.write(), self.conflicts.index.lock());
         table.forget_recent(tick);
         unsure
@@ -80,9 +80,9 @@ impl View {
     /// them alone. A read that is under way may then go wrong, which [`View::losses`] shows.
     pub fn keep_only(&self, shards: ShardSet) {
         let (_applying, mut moves) = (self.applying.lock(), self.shards.moves());
-        let lost = without(self.shards(), shards);
+        let lost = self.shards().without(&shards);
         moves.shedding = moves.shedding.union(&lost).union(&moves.gain.take().unwrap_or_default().shards);
-        self.shards.serve(without(self.shards(), lost));
+        self.shards.serve(self.shards().without(&lost));
     }
 
     /// A read stands only if this was the same before and after it.
@@ -125,7 +125,7 @@ impl View {
         self.storage.logs.discard(Space::of(shard));
         self.operations.forget_recent();
         let mut moves = self.shards.moves();
-        moves.shedding = without(moves.shedding, ShardSet::from_iter([shard]));
+        moves.shedding = moves.shedding.without(&ShardSet::from_iter([shard]));
         Ok(())
     }
 

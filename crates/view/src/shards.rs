@@ -50,10 +50,6 @@ pub struct Shards {
     moves: Mutex<Moves>,
 }
 
-pub fn without(shards: ShardSet, others: ShardSet) -> ShardSet {
-    shards.iter().filter(|&shard| !others.contains(shard)).collect()
-}
-
 impl Shards {
     pub fn new(served: ShardSet, moves: Moves) -> Self {
         let served = std::array::from_fn(|shard| served.contains(Shard(shard as u8)).into());

@@ -2,7 +2,7 @@
 it has brought the rule, and is run again with another `OGV_HOME`.
 Wrong: it is refused, for the rule that it has brought itself. Right: it ends with the bundle's tree. `CONTROL=1` keeps the home."""
 
-# Known issue: An interrupted `bundle import` that is run again with another `OGV_HOME` is refused by a rule that it brought itself. Give `--override-rules`. [broken promise, race]
+# Known issue: If you interrupt a `bundle import` and run it again with another `OGV_HOME`, a protection rule that it brought itself can refuse it. Give `--override-rules`. [broken promise, race]
 
 from rescue import *
 

@@ -1,4 +1,4 @@
-"""Input: three nodes. One machine is gone for good, and one of the other two restarts with its disk intact. The admin
+"""Input: three nodes. One machine is gone for good, and one of the other two reboots with its disk intact. The admin
 follows "One machine" in docs/operating.md.
 Right: the restarted seat cannot know that its disk is current, so a change to several files and a vote both fail, retryably.
 The vote's error names the way out. That works, and the change then lands."""
@@ -12,6 +12,7 @@ c.fill({"a": "old\n", "b": "old\n"})
 ada = c.client("ada", timeout=10)
 c.kill("north-1", "west-1")
 shutil.rmtree(c.data("north-1"))
+clear_memory(c.data("west-1"))
 c.start("west-1")
 if not until(lambda: c.status().get("west-1", {}).get("health") == "recovering", 30):
     unset("west did not come back")

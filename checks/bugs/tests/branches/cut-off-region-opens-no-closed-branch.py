@@ -2,7 +2,7 @@
 Wrong: after the heal, the branch is open again, with just his edit. Right: it stays closed, and Bob is told.
 """
 
-# Known issue: With `regional` placement, a cut-off region still takes work for a branch that was closed elsewhere. The branch is then open again, with just that work: close it again. [broken promise]
+# Known issue: If you land on a branch in a cut-off `regional` region, and it was closed elsewhere, it opens again with just your work. Close it again. [broken promise]
 
 from clusterlab import *
 

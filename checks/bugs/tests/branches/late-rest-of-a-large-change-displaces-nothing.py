@@ -3,7 +3,7 @@ Ada then takes the path of his last file. Five seconds later he posts the rest.
 Wrong: his file takes the path, and hers is held. Right: hers stays, and the branch has all of his change or none.
 CONTROL=1 posts the first operation late too, with the rest."""
 
-# Known issue: On a branch, a large change whose first part came in time displaces newer work, however late the rest is. Decide the conflict to get that work back. [broken promise]
+# Known issue: If you post a large change to a branch in several HTTP calls, a late one pushes newer work into a conflict. Decide that conflict, and post a change in one call. [broken promise]
 
 from desk import *
 

@@ -2,7 +2,7 @@
 After the upgrade, A, who is alone on that branch, rewrites one line twelve times, each after reading it.
 Wrong: they are refused, as their number would be that too. Right: they land in order. CONTROL=1: A uses another name."""
 
-# Known issue: If release 0.4 admitted a hand-made act with the highest number, that branch takes no more work or reviews, and cannot be closed. Use another name. [broken promise]
+# Known issue: If a program sent 0.4 a branch operation with the sequence number 2^64 - 1, that branch takes no more work or reviews, and cannot be closed. Use another name. [broken promise]
 
 from story import *
 

@@ -4,7 +4,7 @@ Wrong: the stalled edit pushes Ada's into a conflict, for good, and nobody tells
 CONTROL=1 does not post the edit.
 """
 
-# Known issue: On a branch, an edit that stalled in a fault pushes newer work into a conflict for good, however long that has stood. Its author gets no notice. [broken promise]
+# Known issue: If an edit to a branch stalls in a fault, it pushes newer work on its lines into a conflict, and nobody is told. After a fault, run `ogv conflicts --branch NAME`. [broken promise]
 
 from storelab import *
 

@@ -3,7 +3,7 @@ Wrong: to read and land on the long branch takes several times the client's proc
 Right: it takes at most twice that on the new branch.
 CONTROL=1 gives the 1,000 changes to a third branch.
 """
-# Known issue: Each change on a branch makes the next read and land there slower: about five times as slow after 1,000. Merge the branch, and start another. [broken promise]
+# Known issue: If you land 1,000 changes on one branch, reading and landing there get about five times as slow. Merge the branch, and start another. [broken promise]
 
 import statistics
 

@@ -1,7 +1,7 @@
 """A working copy has a Git repository of its own, whose `.gitignore` has `*` and `!*/`. Ada runs `git stash --all`.
 Wrong: the stash has the files of `.ogv`. Right: it has none. `CONTROL=1` leaves out `!*/`."""
 
-# Known issue: Under a `.gitignore` of `*` and `!*/`, `git stash --all` and `git add -f .` take the files of `.ogv`. [broken promise]
+# Known issue: If a working copy's `.gitignore` has `*` and `!*/`, `git stash --all` and `git add -f .` take the files of `.ogv`. Name the paths that you mean. [broken promise]
 
 from single import *
 

@@ -2,7 +2,7 @@
 Wrong: B's is held, in a conflict. Right: both land, as an edit that only adds lines to a list "conflicts with nothing".
 CONTROL=1: there is no mark."""
 
-# Known issue: Concurrent entries at the top of a list file conflict if the file starts with a byte-order mark. [broken promise]
+# Known issue: If two authors add lines at the top of an `=all` file that starts with a byte-order mark, they get a conflict. Decide it with `--all`, and remove the mark. [broken promise]
 
 from story import *
 

@@ -1,8 +1,6 @@
 """B cuts a line, and pastes it elsewhere in a second edit, which is held. The cut is undone, both neighbours of the line are rewritten, and the paste is kept.
 Wrong: the line is there twice, and the result does not say so. Right: it is there once, or the keep is refused. CONTROL=1: the neighbours stay."""
 
-# Known issue: If a line was cut in one edit and pasted in a second that is held, keeping the paste leaves the line twice if a race has displaced the cut, or if the cut was undone and both neighbours of the line were then rewritten. Remove one, and move a line in one edit. [wrong answer]
-
 from story import *
 
 A, B, C = start("ABC")

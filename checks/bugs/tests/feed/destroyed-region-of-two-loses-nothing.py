@@ -23,6 +23,7 @@ for node in east:
     shutil.rmtree(c.data(node))
 c.start(*c.names)
 c.wait_ready(seconds=120) or unset("not ready")
+call_disks_new(*(f"{c.dir}/nodes/{node}" for node in east))
 lost = [path for path in acknowledged if run("cat", path, "--url", c.url())[0]]
 bob, cy = c.client("bob", timeout=5), c.client("cy")
 c.kill(*west)

@@ -17,6 +17,7 @@ near.admin("down")
 c = Cluster("--nodes", "6", "--round-trips", "60,100,150")
 urls, nodes, longest = c.urls(), dict.fromkeys(c.urls(), OLD), 0
 everywhere = ",".join(urls.values())
+cli(*LOAD, "--url", everywhere, "--setup-only")
 left_behind = c.client("old")
 
 

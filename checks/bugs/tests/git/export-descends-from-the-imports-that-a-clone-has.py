@@ -1,4 +1,4 @@
-# Known issue: An export to a clone that lacks the last imported commit descends from none of the earlier ones, so Git calls the histories unrelated. Fetch there before you export. [broken promise]
+# Known issue: If you export to a clone that lacks the last imported commit, Git calls the histories unrelated. Fetch there before you export. [broken promise]
 """A clone is one imported commit behind, and gets an export.
 Right: Git can merge it. With CONTROL=1 the clone has fetched.
 """

@@ -1,4 +1,4 @@
-# Known issue: If Git changes an LFS file that ogv exported, the import holds that change in a conflict, though nobody else touched the file. Decide the conflict. [broken promise]
+# Known issue: If you change in Git an LFS file that ogv exported, the import holds that change, though nobody else touched the file. Decide the conflict. [broken promise]
 """Ada lands an image with `filter=lfs`, so the export has a pointer. Git merges it, and replaces the image.
 Wrong: the import holds that as a clash, though it has no rival.
 Right: a commit is held only if people have changed the file meanwhile (git.md).

@@ -211,6 +211,13 @@ def create_apart(repo, files):
     return repo.token
 
 
+def clear_memory(data):
+    """What a reboot does to the machine of a stopped node, which has this data directory."""
+    for note in Path("/dev/shm").glob("ogv-*/*/data"):
+        with contextlib.suppress(FileNotFoundError):
+            note.read_text() == os.path.realpath(data) and shutil.rmtree(note.parent)
+
+
 def host_lines(hosts):
     row = lambda name, *ports: [name, name.split("-")[0], *(f"127.0.0.1:{port}" for port in ports)]
     return "".join(" ".join(row(*host)) + "\n" for host in hosts)

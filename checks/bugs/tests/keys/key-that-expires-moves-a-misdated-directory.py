@@ -2,7 +2,7 @@
 Wrong: that is refused. Right: it lands. CONTROL=1 leaves the clock alone.
 """
 
-# Known issue: A change that must be stamped after a misdated one, such as a move of its directory, is refused if the key ends before that stamp. Renew the key beyond it. [broken promise]
+# Known issue: If a wrong clock has dated a file ahead, a key that expires before that date cannot move its directory, or make other changes that must follow it. Renew the key beyond that date. [broken promise]
 
 from clocklab import *
 

@@ -1,4 +1,4 @@
-# Known issue: If another undo with the same key comes between an `undo` that gave 75 and its repeat, the repeat fails with status 1, although the first try was saved. [broken promise]
+# Known issue: If an `undo` exits with status 75, and you run another undo before you repeat it, the repeat fails although the first try was saved. Check with `ogv log`. [broken promise]
 """The answer to `ogv undo` is lost, so it exits with 75. Another script of that user undoes something else. Then the first is repeated.
 Wrong: "nothing is left to undo". Right: "If its first try was saved after all, the second succeeds". With CONTROL=1 nothing comes between."""
 

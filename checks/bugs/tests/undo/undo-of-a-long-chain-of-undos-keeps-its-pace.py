@@ -3,7 +3,7 @@ Wrong: an undo in the long chain takes several times the client's processor time
 Right: it takes at most twice that of one in the new chain.
 CONTROL=1 gives the 300 undos to a third repository.
 """
-# Known issue: If you undo an undo again and again, each takes longer than the last: about six times as long after 300. [broken promise]
+# Known issue: If you undo an undo again and again, each takes longer: about six times as long after 300. Land the change afresh instead. [broken promise]
 
 import statistics
 

@@ -5,7 +5,7 @@ The disks then recover.
 Wrong: Ada's edits, which had landed long before, stay in conflicts. Right: they are back in the tree.
 CONTROL=1 stalls no disk."""
 
-# Known issue: A stalled edit keeps a later one in a conflict, if its hold stalls too and a change to several files lands on it meanwhile. Decide the conflict. [broken promise, race]
+# Known issue: If an edit stalls in a fault, other nodes' disks stall too, and a change to several files lands on that edit, newer work on its lines stays in a conflict. Decide the conflict. [broken promise, race]
 
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor

@@ -133,7 +133,8 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     if args.dry_run {
         cx.print_foreseen(&landed)?
     } else {
-        cx.print_landed(&landed)?;
+        let there = client.following(copy.branch().unwrap_or(ogv_client::MAIN))?;
+        cx.print_landed_by(&there, &landed).await?;
         tell_of(&changes);
     }
     if landed.saved && landed.held {

@@ -20,7 +20,7 @@ pub struct Args {
     /// Keep the data here, whatever the configuration says
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
-    /// Say that the data directory is a new disk, and exit; run this once, before a machine's first start
+    /// Say that the data directory is a new disk, and exit; run this once for each disk, by hand. The node may be running
     #[arg(long)]
     new_disk: bool,
     #[command(flatten)]
@@ -63,7 +63,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         return cx.print(&json!({"data": config.data.to_string_lossy()}), |out| {
             Ok(writeln!(
                 out,
-                "{} is marked as a new disk. Start the node on it, without --new-disk.",
+                "{} is marked as a new disk. Unless the node is running, start it without --new-disk.",
                 config.data.display()
             )?)
         });

@@ -22,6 +22,8 @@ enum Mood {
     Refusing(Code),
     /// It has an admission delay of a second.
     Overloaded,
+    /// Its line takes 20 seconds, and a call stands there for as long as its client allows.
+    Swamped,
     /// It waits for groups beyond a cut, gives up on them at this time, and answers with a token of its own.
     CutOff(Instant),
 }
@@ -103,6 +105,10 @@ impl Script {
         match mood {
             Mood::Overloaded if approach.waited_ms < 1000 => {
                 return Ok(Response { token: Token::default(), reply: Reply::Later { waited_ms: 1000 } });
+            }
+            Mood::Swamped => {
+                sleep(Duration::from_millis(approach.patience_ms.into())).await;
+                return Ok(Response { token: Token::default(), reply: Reply::Later { waited_ms: 20_000 } });
             }
             Mood::Well | Mood::Overloaded => sleep(Duration::from_millis(1)).await,
             Mood::Slow => sleep(Duration::from_millis(500)).await,
@@ -334,6 +340,22 @@ async fn a_call_that_is_put_off_moves_at_once_to_a_node_with_room_and_its_client
     sleep(Duration::from_secs(5)).await;
     client.call(read_in(0)).await.unwrap();
     assert_eq!(script.asked(), [1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_has_left_its_node_stands_in_no_long_line_abroad() {
+    let (script, client) = Script::start().await;
+    client.on_node(NodeId(2)).call(read_in(0)).await.unwrap();
+    script.pressures.lock()[1] = 100;
+    client.call(read_in(0)).await.unwrap();
+    *script.moods.lock() = [0, 1, 2, 3, 4, 5].map(|n| if n % 3 == 1 { Mood::Well } else { Mood::Swamped });
+    script.asked();
+    let began = Instant::now();
+    client.call(read_in(0)).await.unwrap();
+    // It is home again once its node's pressure has faded, which takes up to five seconds.
+    let (asked, took) = (script.asked(), began.elapsed());
+    assert!(asked.len() > 2 && asked.last() == Some(&1), "{asked:?}");
+    assert!(took < Duration::from_secs(6), "{took:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -76,8 +76,13 @@ impl Story<'_> {
         let [conflict] = &held.met[..] else { return End::NoConflict };
         let (decider, choice) = (client('C').await, if self.keeps_all { Choice::All } else { keep("B") });
         let sides = decider.sides(&conflict.seen).await.unwrap();
+        let previewed =
+            async { decider.preview(decider.plan_decision(&sides.seen, choice.clone()).await?).await };
+        let (previewed, before) = (previewed.await, decider.snapshot().await.unwrap());
         match decider.choose(&sides.seen, choice, "").await {
             Ok(decided) => {
+                let made = decider.differences_from(&before, Default::default()).await.unwrap();
+                assert_eq!(previewed.unwrap().1, made, "{self:?}");
                 let views = read(&client('C').await).await;
                 let texts = views.iter().take(self.base.split('|').count());
                 let texts =
@@ -122,6 +127,35 @@ fn half_of_a_move_between_files_or_edits_is_refused() {
         let story = Story { base, rivals, held, keeps_all };
         assert_eq!(story.ends(), [End::Refused, End::Refused], "{story:?}");
     }
+}
+
+#[test]
+fn so_is_half_of_a_move_between_files_in_two_changes() {
+    let between = ["0 1 2|5 6|7", "0 1 2|5 6|7 p", "0 1 2|5 6|7 p q", "0 1 2|5 6|7 p q r"];
+    for (base, rivals, held, keeps_all) in [
+        // Against the paste, which comes second or first.
+        ("0 1 2|5 x 6", &["0 1 2|5 6", "0 x 1 2|5 6"][..], "0 b 1 2", false),
+        ("0 1 2|5 x 6", &["0 x 1 2|5 x 6", "0 x 1 2|5 6"], "0 b 1 2", false),
+        ("0 1 2|5 x 6|7", &[&between[..], &["0 x 1 2|5 6|7 p q r"]].concat(), "0 b 1 2", false),
+        ("0 todo 2|5 x y z 6", &["0 todo 2|5 call 6", "0 x y z 2|5 call 6"], "0 b 2", false),
+        ("0 1 2|5 x 6", &["0 1 2|5 6", "0 p x q 1 2|5 6"], "0 b 1 2", false),
+        ("0 1 2 x|5 x 6", &["0 1 2 x|5 6", "0 x 1 2 x|5 6"], "0 b 1 2 x", false),
+        // Against the cut.
+        ("0 x 1|5 6", &["0 1|5 6", "0 1|5 x 6"], "0 b x 1", false),
+        ("0 x 1|5 6", &["0 x 1|5 x 6", "0 1|5 x 6"], "0 b x 1", false),
+        ("0 x y z 1|5", &["0 x y z 1|5 fn x y z", "0 call 1|5 fn x y z"], "0 b x y z 1", false),
+        ("0 x 1 2 3|5", &["0 1 2 3|5", "0 1 2 3|5 x"], "0 1 2 3 x", true),
+    ] {
+        let story = Story { base, rivals, held, keeps_all };
+        assert_eq!(story.ends(), [End::Refused, End::Refused], "{story:?}");
+    }
+}
+
+#[test]
+fn a_line_that_two_changes_only_happen_to_share_is_no_move() {
+    let rivals = &["0 1 2|5 new 6", "0 p q ok 1 2|5 new 6"];
+    let story = Story { base: "0 1 2|5 old ok 6", rivals, held: "0 b 1 2", keeps_all: false };
+    assert_eq!(story.ends(), [(); 2].map(|()| End::Decided("0 b 1 2|5 new 6".into(), Words::new())));
 }
 
 /// The last change has spent no gap of the held edit's, so it is no contender.

@@ -51,6 +51,7 @@ impl World {
         let now: Arc<dyn Fn() -> u64 + Send + Sync> = Arc::new(move || reading.load(Relaxed));
         let config = Config {
             is_new_disk: true,
+            memory: None,
             clock: now.clone(),
             id: NodeId(0),
             layout: layout.sign(&key(9)),

@@ -146,7 +146,9 @@ fn signatory(name: &str) -> Signatory {
         admin: false,
         limits,
         is_in_force: name != "gone",
+        is_revoked: name == "gone",
         sponsors,
+        replaces: Vec::new(),
     }
 }
 

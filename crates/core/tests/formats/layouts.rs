@@ -196,3 +196,72 @@ fn the_home_stays_in_the_first_region_while_that_has_a_group() {
     assert_eq!([&grown, &layout].map(|it| String::from_iter(it.homes())), ["a", "ab"]);
     assert_eq!([grown.home(), layout.home()], [Some("a"), Some("b")]);
 }
+
+/// A plan whose `group` is retired and has its heirs. Each group has 100 bytes, and each node that much `room`.
+fn with_heirs(
+    placement: Placement,
+    regions: &str,
+    group: usize,
+    room: impl Fn(u16) -> u64,
+) -> Result<Layout> {
+    let mut layout = Layout::plan(ClusterId(1), Default::default(), placement, nodes(regions));
+    layout.groups[group].retired = true;
+    let sizes = (0..layout.groups.len()).map(|group| (group, 100)).collect();
+    layout.name_heirs(group, &sizes, layout.ids().map(|id| (id, room(id.0))).collect()).map(|()| layout)
+}
+
+#[test]
+fn heirs_are_the_roomiest_hubs_of_the_seats_regions() {
+    let heirs =
+        |layout: Result<Layout>| Vec::from_iter(layout.unwrap().groups[0].copies.iter().map(|id| id.0));
+    assert_eq!(heirs(with_heirs(Placement::Global, "abcabcabca", 0, |id| 100 + u64::from(id))), [6, 7, 8]);
+    assert_eq!(
+        heirs(with_heirs(Placement::Global, "abcabca", 0, |id| if id == 3 { 99 } else { 100 })),
+        [6, 4, 5]
+    );
+    assert_eq!(heirs(with_heirs(Placement::Global, "aaaaaa", 0, |_| 100)), [3, 4, 5]);
+}
+
+#[test]
+fn no_group_is_dissolved_onto_too_few_nodes_or_a_full_disk() {
+    let refusal =
+        |regions, room: fn(u16) -> u64| with_heirs(Placement::Global, regions, 0, room).unwrap_err().message;
+    assert!(refusal("abcab", |_| 100).contains("region c would have too few copies"));
+    assert!(refusal("aaaaa", |_| 100).contains("the cluster would have too few copies"));
+    assert!(refusal("abcabc", |id| if id == 4 { 99 } else { 100 }).contains("over 80% wherever region b"));
+    assert!(refusal("a", |_| 100).contains("one seat"));
+
+    let mut bare = Layout::plan(ClusterId(1), Default::default(), Placement::Global, nodes("abcabc"));
+    assert!(
+        bare.name_heirs(0, &Default::default(), Default::default())
+            .unwrap_err()
+            .message
+            .contains("takes writes")
+    );
+    bare.groups[0].retired = true;
+    bare.dissolve(0, &Cut::default());
+    assert!(bare.check().is_err());
+}
+
+#[test]
+fn seats_that_are_let_go_keep_nothing_and_are_never_seated_again() {
+    let old = with_heirs(Placement::Regional, "aaaaaabbbbbb", 0, |_| 1000).unwrap();
+    let (seats, mut layout) = (old.groups[0].seats.clone(), old.clone());
+    let pack = |seat| Position { stream: StreamId::new(NodeId(seat), 0), number: 9 };
+    assert!(old.bequests(0).len() > 1, "they keep copies too");
+    layout.dissolve(0, &Cut::from_iter([pack(0), pack(3)]));
+    assert_eq!(layout.groups[0].dissolved, Some(Cut::from_iter([pack(0)])));
+    let notes = Vec::from_iter(layout.nodes[12..].iter().map(|note| &*note.name));
+    assert_eq!(notes, ["dissolved 0 01000000000000000009", "relieved 2 0", "relieved 3 1"]);
+    assert!(layout.bequests(0).is_empty() && layout.lets_holders_go(&old));
+    assert_eq!(layout.group_of(pack(0).stream), Some(0));
+
+    let mut reopened = layout.clone();
+    reopened.open_groups(|_| true);
+    assert_eq!(reopened, layout);
+    seats.iter().for_each(|&seat| layout.remove(seat));
+    layout.spread_shards();
+    layout.check_follows(&old).unwrap();
+    assert_eq!(codec::decode::<Layout>(&codec::encode(&layout)).unwrap(), layout);
+    assert!(old.check_follows(&layout).is_err());
+}

@@ -26,6 +26,7 @@ mod lay;
 mod marks;
 mod moved;
 mod net;
+mod pasted;
 mod sheet;
 mod sides;
 mod state;

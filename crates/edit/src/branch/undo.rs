@@ -201,7 +201,8 @@ impl Undoing {
                 };
                 texts.push(&line.text);
             }
-            Some(count.remarks(&views[1].last_entry.path))
+            let moved_on = self.branch.moved_on(views[1], since, &count.placed);
+            Some([count.remarks(&views[1].last_entry.path), moved_on].concat())
         };
         self.edits.iter().filter_map(of_file).flatten().collect()
     }

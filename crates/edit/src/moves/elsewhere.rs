@@ -4,6 +4,7 @@
 //! edit that cut it is no contender, and later ones may have left nothing of it. So the file's node is asked.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use bytes::Bytes;
 use ogv_core::api::{Removals, Remover, Removers, UNDER_WAY_MS};
@@ -16,6 +17,7 @@ use crate::drafting::rewrite::Rewrite;
 use crate::moves::in_decision::{ByText, shown};
 use crate::moves::movers::held;
 use crate::plan::facts::{Facts, Planning, all};
+use crate::predict::items;
 use crate::text::line::{Line, is_worded, line_ids};
 use crate::text::sieve::Sieve;
 use crate::{Case, held_again};
@@ -72,6 +74,15 @@ impl Read {
     }
 }
 
+fn comes_after(edit: &Source, other: &Source) -> bool {
+    let [at, earlier] = [edit, other].map(|it| it.receipt.position);
+    if at.stream == earlier.stream && at != earlier {
+        at.number > earlier.number
+    } else {
+        edit.stamp > other.stamp
+    }
+}
+
 pub(crate) fn edit_in(facts: &Facts, id: EditId) -> Planning<Option<&Edit>> {
     Ok(facts.operation(id.op)?.op.edits().get(id.index as usize))
 }
@@ -85,7 +96,7 @@ fn seen_by(edit: &Edit) -> BTreeSet<EditId> {
 }
 
 /// A held edit as its author made it. An undo's copy is signed anew.
-fn original(mut id: EditId, facts: &Facts) -> Planning<Option<(EditId, &Edit)>> {
+pub(crate) fn original(mut id: EditId, facts: &Facts) -> Planning<Option<(EditId, &Edit)>> {
     while let Some(earlier) = edit_in(facts, id)?.and_then(held_again) {
         id = earlier;
     }
@@ -137,9 +148,18 @@ impl<'a> Elsewhere<'a> {
         let standing = Vec::from_iter(stretches().flat_map(|at| file.now(at).unwrap_or_default()).cloned());
         let [base, side, their_base, their_side, now] =
             [&ours[0], &ours[1], &theirs[0], &theirs[1], &standing].map(|it| ByText::of(it));
-        // A rival that has taken it out for good explains why it is gone.
+        // A rival that has taken it out for good explains why it is gone. But after a later edit there, such as the rival's
+        // undo, another may have taken it out again.
+        let is_later = |it: &Source| rivals.iter().all(|rival| comes_after(it, view.source(rival.source)));
+        let is_rewritten = std::cell::LazyCell::new(|| {
+            let makers =
+                |at: &Range<u32>| items(&view.gaps).take(at.end as usize + 1).skip(at.start as usize);
+            stretches().flat_map(makers).any(|(maker, _)| is_later(view.source(maker)))
+        });
         let is_due = |line: &&Line| {
-            side.has(line) && !now.has(line) && (their_side.has(line) || !their_base.has(line))
+            side.has(line)
+                && !now.has(line)
+                && (their_side.has(line) || !their_base.has(line) || *is_rewritten)
         };
         let due = Vec::from_iter(
             ours[0].iter().filter(is_due).map(|it| counted(&it.text)).filter(|it| is_worded(it)),
@@ -225,6 +245,7 @@ impl<'a> Elsewhere<'a> {
         };
         Ok(Some(Removals {
             file: self.view.file,
+            held: original,
             read,
             signed: facts.operation(original.op)?.op.stamp,
             writers: Vec::from_iter(BTreeSet::from_iter(self.texts.iter().flat_map(|it| &it.1).copied())),
@@ -245,10 +266,10 @@ impl<'a> Elsewhere<'a> {
         series.into_values().collect()
     }
 
-    /// The changes that may have taken a line of a held side to another file.
-    pub fn takers(&self) -> Vec<OpId> {
+    /// The edits that may have taken a line of a held side to another file.
+    pub fn takers(&self) -> Vec<EditId> {
         let is_gone = |number: u32| self.texts.get(number as usize).is_some_and(|it| it.1.is_empty());
-        self.removers.edits.iter().filter(|it| is_gone(it.0)).map(|it| it.1.op).collect()
+        self.removers.edits.iter().filter(|it| is_gone(it.0)).map(|it| it.1).collect()
     }
 
     /// Its file, if the node has not searched all of that one's edits.

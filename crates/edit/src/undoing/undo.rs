@@ -9,9 +9,11 @@ use ogv_core::{
     Source, SourceIx, Span, Trace, Traced, TrackKind, fail,
 };
 
+use crate::counting::lookalikes::remarks;
 use crate::deciding::adopt::{adopter, as_never_created};
 use crate::deciding::contest::Contest;
 use crate::drafting::hunks::require_whole;
+use crate::plan::facts::{Facts, Planning};
 use crate::undoing::ledger::Request;
 use crate::undoing::reopen::{self, first_original, is_copy, reopened};
 use crate::undoing::restore::{Restored, restore};
@@ -327,17 +329,13 @@ impl Draft {
     }
 
     /// Adds to an undo's account what does not add up in its files. Until then, that lists only what it has left.
-    pub fn name_lookalikes(&mut self, operations: &BTreeMap<OpId, Signed>) {
-        let mut found = std::mem::take(&mut self.undoing.lookalikes);
-        found.retain(|file, _| self.undoing.targets.contains_key(file));
-        self.account
-            .left
-            .extend(crate::counting::lookalikes::across(&found, operations).into_iter().map(|it| (it, None)));
-    }
-
-    /// The operations that [`Draft::name_lookalikes`] needs.
-    pub fn to_count(&self) -> BTreeSet<OpId> {
-        crate::counting::lookalikes::needed(&self.undoing.lookalikes)
+    pub fn name_lookalikes(&mut self, facts: &Facts) -> Planning<()> {
+        let undoing = &mut *self.undoing;
+        undoing.lookalikes.retain(|file, _| undoing.targets.contains_key(file));
+        let remarks = remarks(&undoing.lookalikes, |file| &undoing.targets[file].0, facts)?;
+        undoing.lookalikes.clear();
+        self.account.left.extend(remarks.into_iter().map(|it| (it, None)));
+        Ok(())
     }
 
     /// The files in which an undo would only mark its place.

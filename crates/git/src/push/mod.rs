@@ -260,6 +260,7 @@ impl<'a> Pusher<'a> {
             let changes = changes::between(&then, self.local, &history.base, tree).await?;
             let mut labels = self.labels.clone();
             labels.extend(history.labels(tip, &earlier.landed));
+            labels.extend(repeats::picked(&history));
             labels.insert(BRANCH.into(), name.clone());
             let numbers = edits_on(&at).filter(|it| kept.contains(&it.id)).filter_map(|it| it.op.branch());
             labels.extend(numbers.map(|it| it.number).max().map(|it| (KEPT_LABEL.into(), it.to_string())));
@@ -269,7 +270,7 @@ impl<'a> Pusher<'a> {
         if !is_line {
             let saved = replaced.iter().filter(|_| is_there && is_main).map(|it| &**it.0);
             let works = Vec::from_iter(work.iter().flat_map(Sealed::operations).chain(saved));
-            repeats::refuse_entries_twice(&now, &then, name, &works).await?;
+            repeats::refuse_entries_twice(&now, &then, &history, name, &works).await?;
         }
         if push.is_dry_run || is_main && !is_there && work.is_none() {
             return Ok(pushed);

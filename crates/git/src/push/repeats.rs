@@ -6,14 +6,19 @@ use futures::future::try_join_all;
 use futures::{TryFutureExt, TryStreamExt};
 use gix::ObjectId;
 use ogv_client::{BranchAt, Client};
-use ogv_core::api::{BranchFilter, Target};
+use ogv_core::api::{BranchFilter, Summary, Target};
 use ogv_core::branch::check_name;
-use ogv_core::{Code, Edit, FileId, FileView, OpId, Piece, Result, Signed, Token, Wanted, split_lines};
+use ogv_core::{
+    Code, Edit, FileId, FileView, Hash, OpId, Piece, Result, Signed, Source, Token, Wanted, split_lines,
+};
 
 use super::history::{History, as_oldest, short, works_with};
 use super::{BRANCH, FOR_MAIN, Refusal, Step, branch, edits_on, is_own};
 use crate::export::trailers;
 use crate::source::Commit;
+
+/// Picks are followed for so many authors of one push.
+const AUTHORS: usize = 8;
 
 /// What has become of the earlier pushes of a history's commits.
 #[derive(Default)]
@@ -100,9 +105,63 @@ async fn has(exact: &Client, cut: &Token) -> Result<bool> {
     Ok(exact.cut().await?.0.covers(&cut.packs))
 }
 
-/// A commit that is amended or rebased has a new id. The two clash if both come to main, except in a list, which takes both.
-/// So this refuses an entry that the same key has put there since the base, or has on another open branch than `name`.
-pub async fn refuse_entries_twice(now: &Client, then: &Client, name: &str, works: &[&Signed]) -> Step<()> {
+/// The label of a push that has a pick of this author's commit.
+fn as_pick_of(commit: &Commit) -> (String, String) {
+    (format!("git.picks.{}", Hash::of(commit.author.email.as_bytes()).short()), "author".into())
+}
+
+/// The labels for the commits of a push that others than their authors have committed, as with `git cherry-pick`.
+pub fn picked(history: &History) -> BTreeMap<String, String> {
+    let picks = history.own.iter().map(|it| &it.commit).filter(|it| it.author.email != it.committer.email);
+    BTreeSet::from_iter(picks.map(as_pick_of)).into_iter().take(AUTHORS).collect()
+}
+
+/// Whose entries a push may repeat, besides those of its own key.
+struct Twins {
+    /// It has picked commits, which their authors may have pushed with any key.
+    is_anyone: bool,
+    /// The pushes that have picked a commit of one of its authors.
+    picks: Vec<Summary>,
+}
+
+impl Twins {
+    async fn of(now: &Client, history: &History) -> Result<Self> {
+        let labels = BTreeSet::from_iter(history.own.iter().map(|it| as_pick_of(&it.commit)));
+        let picks =
+            try_join_all(labels.into_iter().take(AUTHORS).map(|label| works_with(now, label))).await?;
+        Ok(Self { is_anyone: !picked(history).is_empty(), picks: picks.concat() })
+    }
+
+    async fn wrote(&self, client: &Client, writer: &Source) -> Result<bool> {
+        let is_pick = self.picks.iter().any(|it| it.id == writer.edit.op);
+        Ok(self.is_anyone || is_pick || is_own(client, writer.author).await?)
+    }
+
+    /// Those that may be merged, and that they have worked on.
+    async fn branches(&self, now: &Client) -> Result<Vec<BranchAt>> {
+        let grant = now.signer().author;
+        let author = now.authors([grant]).await?.get(grant).grant.name.clone();
+        let filter = BranchFilter { author: (!self.is_anyone).then_some(author), ..BranchFilter::default() };
+        let open: Vec<_> = now.branches(filter, None).try_collect().await?;
+        let picks =
+            self.picks.iter().filter_map(|it| it.labels.get(BRANCH)).filter(|it| check_name(it).is_ok());
+        let names = open.into_iter().filter(|it| !it.release_line).map(|it| it.name).chain(picks.cloned());
+        let names = BTreeSet::from_iter(names.filter(|it| !it.starts_with(FOR_MAIN)));
+        let mut found = now.branches_at(&Vec::from_iter(names)).await?;
+        found.retain(|it| it.facts().open.as_ref().is_some_and(|open| open.tag.is_none()));
+        Ok(found)
+    }
+}
+
+/// A commit that is amended, rebased or picked has a new id. The two clash if both come to main, except in a list, which takes
+/// both. So this refuses an entry that its [`Twins`] have put there since the base, or have on another open branch than `name`.
+pub async fn refuse_entries_twice(
+    now: &Client,
+    then: &Client,
+    history: &History,
+    name: &str,
+    works: &[&Signed],
+) -> Step<()> {
     let (mut added, name_only) =
         (additions(works.iter().copied()), Wanted { lines: Some(0..0), ..Wanted::default() });
     let reads = Vec::from_iter(added.keys().map(|&file| (Target::File(file), name_only.clone())));
@@ -117,15 +176,18 @@ pub async fn refuse_entries_twice(now: &Client, then: &Client, name: &str, works
         return Ok(());
     }
     let reads = Vec::from_iter(added.keys().map(|&file| (Target::File(file), Wanted::default())));
+    let twins = Twins::of(now, history).await?;
     let (old, new, others) =
-        futures::try_join!(then.read_all(reads.clone()), now.read_each(reads), own_branches(now))?;
+        futures::try_join!(then.read_all(reads.clone()), now.read_each(reads), twins.branches(now))?;
     for ((old, new), hunks) in old.iter().zip(new).zip(added.values()) {
         let (Some(new), lines) = (if_found(new)?, hunks.iter().flatten().copied().collect()) else {
             continue;
         };
-        let before = own_copies(now, old, &lines).await?;
-        if let Some((line, _)) =
-            own_copies(now, &new, &lines).await?.iter().find(|(it, count)| before.get(*it) < Some(count))
+        let before = own_copies(now, &twins, old, &lines).await?;
+        if let Some((line, _)) = own_copies(now, &twins, &new, &lines)
+            .await?
+            .iter()
+            .find(|(it, count)| before.get(*it) < Some(count))
         {
             fail_with!(
                 Some(Refusal::Behind), "{:?} has got your line {:?} since the base of this push, which would add it again",
@@ -179,28 +241,18 @@ fn if_found(read: Result<FileView>) -> Result<Option<FileView>> {
     }
 }
 
-/// Those that may be merged, and that the client's key has worked on.
-async fn own_branches(now: &Client) -> Result<Vec<BranchAt>> {
-    let grant = now.signer().author;
-    let author = Some(now.authors([grant]).await?.get(grant).grant.name.clone());
-    let open: Vec<_> =
-        now.branches(BranchFilter { author, ..BranchFilter::default() }, None).try_collect().await?;
-    let names =
-        open.into_iter().filter(|it| !it.release_line && !it.name.starts_with(FOR_MAIN)).map(|it| it.name);
-    now.branches_at(&Vec::from_iter(names)).await
-}
-
-/// How often the client's key has written each of these lines in a file.
+/// How often the client's key and its twins have written each of these lines in a file.
 async fn own_copies<'a>(
     client: &Client,
+    twins: &Twins,
     view: &FileView,
     lines: &Lines<'a>,
 ) -> Result<BTreeMap<&'a [u8], u32>> {
     let (runs, mut counts) = (view.lines.origins.iter(), BTreeMap::new());
-    let authors = runs.flat_map(|run| std::iter::repeat_n(view.source(run.edit).author, run.count as usize));
-    for (line, author) in split_lines(&view.lines.text).zip(authors) {
+    let writers = runs.flat_map(|run| std::iter::repeat_n(view.source(run.edit), run.count as usize));
+    for (line, writer) in split_lines(&view.lines.text).zip(writers) {
         if let Some(line) = lines.get(line.trim_ascii())
-            && is_own(client, author).await?
+            && twins.wrote(client, writer).await?
         {
             *counts.entry(*line).or_default() += 1;
         }

@@ -1,4 +1,4 @@
-//! Finds out whether other regions are overloaded too. Clients that went there would then gain nothing, and their edits
+//! Finds out whether other regions are full too. Clients that went there would then gain nothing, and their edits
 //! would be a round trip staler.
 
 use std::sync::Arc;
@@ -36,16 +36,16 @@ pub async fn keep_comparing_loads(peers: Arc<Peers>, scheduler: Arc<Scheduler>) 
     }
 }
 
-/// Whether half are overloaded, as only those have a delay. Its length says little: a node that is given the writes of
+/// Whether most have no room, as only those have a delay. Its length says little: a node that is given the writes of
 /// another region's clients has a short line, and no room.
 fn is_crowded(delays: &[Option<Duration>]) -> bool {
-    2 * delays.iter().flatten().count() >= delays.len().max(1)
+    2 * delays.iter().flatten().count() > delays.len()
 }
 
 #[test]
 fn a_few_slow_nodes_abroad_keep_no_client_in_a_line_but_full_regions_do() {
     let [short, long] = [0, 2].map(|it| Some(Duration::from_secs(it)));
-    assert!(!is_crowded(&[long, None, None, None]) && !is_crowded(&[]));
+    assert!(!is_crowded(&[long, None]) && !is_crowded(&[long, None, None, None]) && !is_crowded(&[]));
     assert!(!is_crowded(&[long, None, None, None, long, None, None, long]));
-    assert!(is_crowded(&[short, None]) && is_crowded(&[short, None, long]));
+    assert!(is_crowded(&[long, long]) && is_crowded(&[short, short]) && is_crowded(&[short, None, long]));
 }

@@ -1,5 +1,7 @@
 //! What nodes ask each other.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use ogv_core::api::Request;
 use ogv_core::{
@@ -57,8 +59,14 @@ pub enum PeerCall {
     IsImported(Position),
     /// What the seats of its region know to be saved, once its store has this pack.
     Glance(Position),
-    /// How long new work waits at the node, if it is overloaded.
+    /// How long new work waits at the node, unless it has room for more.
     AdmissionDelay,
+    /// What its store has of this group.
+    Holding(u16),
+    /// The packs of dissolved groups that are still on its disk.
+    LeftBehind,
+    /// Some of those packs.
+    LeftPacks(StreamId, Range<u64>),
     /// It travels by itself: see [`PeerCall::encode`].
     #[serde(skip)]
     Pact(Pact),

@@ -25,4 +25,4 @@ pub use pace::Pace;
 pub use pact::{Answer as PactAnswer, Condition, Pact};
 pub use peers::{Lane, Loopback, Peers, SLOW_HEDGE_DELAY};
 pub use scatter::all_of;
-pub use topology::Topology;
+pub use topology::{Route, Topology};

@@ -5,6 +5,7 @@ mod balance;
 mod balancer;
 mod clocks;
 mod status;
+mod watch;
 
 pub use audit::Auditor;
 pub use balancer::Balancer;

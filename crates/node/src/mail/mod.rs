@@ -15,7 +15,7 @@ use collector::Collector;
 pub use mailbox::{Mail, Mailbox, Reader};
 use ogv_core::ShardSet;
 use parking_lot::Mutex;
-pub use source::{Recalled, hand_over, recall};
+pub use source::{hand_over, tells_news};
 
 use crate::cluster::Peers;
 use crate::views::{LiveView, Views};

@@ -1,12 +1,12 @@
-//! A view hands its notices to a collector, or those of one author to a watcher's node.
+//! A view hands its notices to a collector.
 
 use std::time::Duration;
 
 use ogv_core::api::Notice;
-use ogv_core::{Cut, OpId, Result, ShardSet, Token, fail};
+use ogv_core::{Result, ShardSet, Token, fail};
 use ogv_view::{From, Heard, Making, Snapshot};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use crate::cluster::Collecting;
 use crate::views::{LiveView, Views};
@@ -16,10 +16,6 @@ pub const BEAT: Duration = Duration::from_secs(2);
 /// Views apply packs in different orders. So a collector that changes views may hear again of this many, which a busy
 /// cluster writes in a few seconds. That is far cheaper than having each watcher's notices worked out.
 const REPEATED_PACKS: u64 = 8192;
-/// An author who has missed more has them worked out, which goes by pages.
-const MOST_RECALLED: usize = 4096;
-/// Between two looks at whether other threads have made the notices of their files.
-const MAKING_PAUSE: Duration = Duration::from_millis(5);
 
 #[derive(Serialize, Deserialize)]
 pub struct Batch {
@@ -51,7 +47,7 @@ pub async fn hand_over(
     let is_new = next.is_none();
     if is_new {
         // Only then is it known whether notices are missing.
-        live.materialise_by(&live.watch(live.view.now())?).await?;
+        live.make_notices_by(&live.watch(live.view.now())?).await?;
     }
     let is_served = shards != ShardSet::default() && live.shards.covers(&shards);
     let shards =
@@ -98,46 +94,6 @@ pub async fn hand_over(
 }
 
 /// What a view made while it was being built may be of any time, however few packs ago that was.
-fn tells_news(live: &LiveView, making: &Making, heard: &Snapshot) -> bool {
+pub fn tells_news(live: &LiveView, making: &Making, heard: &Snapshot) -> bool {
     making.is_news(heard, if live.was_young_at(&making.cut.packs) { 0 } else { REPEATED_PACKS })
-}
-
-#[derive(Default, Serialize, Deserialize)]
-pub struct Recalled {
-    /// Oldest first.
-    pub notices: Vec<Notice>,
-    /// A cut that has their causes.
-    pub causes: Cut,
-}
-
-/// An author's notices of what has happened from one cut to another. As in a mailbox, some may be repeats. It fails if
-/// this view may have forgotten any, and then another region's is asked.
-pub async fn recall(views: &Views, author: OpId, shards: ShardSet, cuts: [&Token; 2]) -> Result<Recalled> {
-    let live = views.covering(shards)?;
-    let (since, until) = (live.snapshot(cuts[0], true).await?, live.snapshot(cuts[1], true).await?);
-    live.materialise_by(&until).await?;
-    while live.is_ready() && live.view.files_behind(&until) > 0 {
-        sleep(MAKING_PAUSE).await;
-    }
-    let (mut from, mut recalled) = (From::Beyond(&since), Recalled::default());
-    loop {
-        let Heard { mut notices, next, is_all, missed } =
-            live.watch(live.view.notices_for(from, shards, author))?;
-        notices.retain(|(_, making)| !making.is_after(&until));
-        if !live.is_ready()
-            || missed.is_some()
-            || recalled.notices.len() + notices.len() > MOST_RECALLED
-            || notices.iter().any(|(_, making)| !tells_news(&live, making, &since))
-        {
-            fail!(Unavailable, "this node has not kept those notices"; "ask another node");
-        }
-        for (notice, making) in notices {
-            recalled.causes.join(&making.cut.packs);
-            recalled.notices.push(notice);
-        }
-        if is_all {
-            return Ok(recalled);
-        }
-        from = From::Number(next);
-    }
 }

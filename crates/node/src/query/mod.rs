@@ -15,6 +15,7 @@ mod log;
 mod notices;
 mod operations;
 mod picking;
+mod recall;
 mod search;
 
 use std::sync::Arc;

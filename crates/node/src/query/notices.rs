@@ -8,18 +8,19 @@ use ogv_core::api::{
     Answer, Call, ConflictFilter, FileAnswer, NOTICE_LINGER, NOTICE_WAIT, Notice, NoticeCursor, Notices,
     OpenConflict, Reading, Reply, Request, Response, Subject, Subscription,
 };
-use ogv_core::{Fate, FileView, OpId, Result, Shard, ShardSet, Token, codec, fail};
+use ogv_core::{Fate, FileView, OpId, Result, Shard, ShardSet, Token, WantedConflicts, codec, fail};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::cluster::{Ask, SLOW_HEDGE_DELAY};
-use crate::mail::{Mail, Reader, Recalled};
+use crate::cluster::Ask;
+use crate::mail::{Mail, Reader};
 use crate::query::Query;
 use crate::query::bounds::ANSWER_BYTES;
 use crate::scheduler::{Patience, Work, Yielding};
 use crate::views::LiveView;
 
-/// A watcher who has news of more files reads their conflicts itself, in pages. So it does if they take longer.
+/// A watcher who has news of more files or operations reads their conflicts itself, in pages. So it does if they take longer.
 const OUTLINED_FILES: usize = 32;
+const OUTLINED_IN_A_FILE: usize = 32;
 const OUTLINING: Duration = Duration::from_secs(2);
 /// For an author whose grant is on its way.
 const GRANT_WAIT: Duration = Duration::from_secs(1);
@@ -39,7 +40,7 @@ impl Query {
         if let Subject::Author(author) = subscription.subject
             && mail.missed != ShardSet::default()
         {
-            Box::pin(self.fill_gap(&mut mail, author, since)).await;
+            Box::pin(self.fill_gap(&mut mail, author, subscription)).await;
         }
         let Mail { notices, missed, mut causes, next, done } = mail;
         // A watcher may have come with a newer token.
@@ -67,26 +68,9 @@ impl Query {
             };
             outlines.iter().for_each(|(_, shown)| token.packs.join(&shown.packs));
         }
-        let notices =
-            Notices { notices, missed, cursor: NoticeCursor { since, place: Some((id, next)) }, outlines };
+        let cursor = NoticeCursor { since, place: Some((id, next)) };
+        let notices = Notices { notices, missed, cursor, outlines };
         Ok(Response { token, reply: Reply::Answer(Answer::Notices(notices)) })
-    }
-
-    /// Takes what the mailbox lacks from the notices that views have kept. If no region has them the gap stays, and the
-    /// watcher has them worked out. That replays its files, which thousands of watchers cannot all do under load.
-    async fn fill_gap(&self, mail: &mut Mail, author: OpId, since: &Token) {
-        let mut until = since.clone();
-        until.packs.join(&mail.causes);
-        let ask = |shards| Ask::Recall { author, since: since.clone(), shards };
-        let Ok(parts) = self.ask_across::<Recalled>(mail.missed, &until, SLOW_HEDGE_DELAY, ask).await else {
-            return;
-        };
-        let missed = std::mem::take(&mut mail.missed);
-        mail.notices.retain(|notice| !missed.contains(Shard::of_file(notice.file)));
-        for Recalled { notices, causes } in parts {
-            mail.notices.extend(notices);
-            mail.causes.join(&causes);
-        }
     }
 
     /// With the id of its mailbox. `None` if that has closed.
@@ -162,8 +146,10 @@ impl Query {
         if readings.is_empty() {
             return Ok((Vec::new(), token.clone()));
         }
-        if readings.len() > OUTLINED_FILES {
-            fail!(TooLarge, "too many files have news");
+        // Each conflict comes with the sources of all in its file.
+        let is_crowded = |it: &Reading| matches!(&it.wanted.conflicts, WantedConflicts::Own(ops) if ops.len() > OUTLINED_IN_A_FILE);
+        if readings.len() > OUTLINED_FILES || readings.iter().any(is_crowded) {
+            fail!(TooLarge, "there is too much news");
         }
         let (shown, answers) = self.at_one_cut(&live, &readings, token).await?;
         if answers.len() < readings.len() {
@@ -171,20 +157,22 @@ impl Query {
         }
         let mut by_id = BTreeMap::<_, BTreeMap<_, FileView>>::new();
         for answer in answers {
-            let (FileAnswer::View(view) | FileAnswer::Image { head: view, .. }) = answer?;
-            for conflict in &view.conflicts {
-                let alone = FileView { conflicts: vec![conflict.clone()], ..FileView::clone(&view) };
-                by_id.entry(conflict.id).or_default().insert(view.file, alone);
+            let (FileAnswer::View(mut view) | FileAnswer::Image { head: mut view, .. }) = answer?;
+            for conflict in std::mem::take(&mut view.conflicts) {
+                let files = by_id.entry(conflict.id).or_default();
+                files.insert(view.file, FileView { conflicts: vec![conflict], ..FileView::clone(&view) });
             }
         }
-        let (mut all, mut bytes) = (Vec::new(), 0);
+        let (mut all, mut bytes, patience) = (Vec::new(), 0, Patience::brief());
         for (id, mut files) in by_id {
             let mut rest = ConflictFilter::rest_of(id, files.values());
             let is_landers = |it: &Notice| it.fate == Fate::Open(id) && Some(it.edit.author) == lander;
             let is_part = rest.take_if(|_| notices.iter().any(is_landers)).is_some();
             if let Some(filter) = rest {
                 let snapshot = live.snapshot(&shown, true).await?;
-                let rest = self.open_conflicts(filter, None, 1, (&snapshot, true)).await?.items;
+                // Each of a wide change's rivals asks for this, and most need it no more once it is decided.
+                let list = Box::pin(self.open_conflicts(filter, None, 1, (&snapshot, true)));
+                let rest = self.scheduler.giving_way(Yielding::Lists, patience, list).await?.items;
                 for outline in rest.iter().flat_map(|it| &it.files) {
                     files.insert(outline.file, outline.decode()?.0);
                 }

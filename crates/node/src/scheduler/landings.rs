@@ -3,8 +3,9 @@
 //! A landing is a small write with its read-back. Its time has the queues of all its stages, those of other nodes too, and
 //! it is the time in which other edits grow stale. It is late by as much as it takes longer than the quickest did lately.
 //!
-//! This node's calls need not be the cause: it may be a slow disk, a longer way, or another node. A window then only lowers
-//! the rate. So the less busy the node is, the more it allows, and one that is half idle allows all.
+//! This node's calls need not be the cause, and a window then only lowers the rate. So it allows for a known
+//! [`Hindrance`]. The cause may also be another node, so the less busy this one is, the more it allows, and one that is
+//! half idle allows all.
 
 use std::time::Duration;
 
@@ -16,8 +17,7 @@ pub struct Landings {
     /// Their seconds and their number since they were last judged, and when that was.
     noted: (f64, f64),
     judged: Instant,
-    /// While the nearest region is lost, they take this much longer without being late.
-    pub detour: Duration,
+    pub hindrance: Hindrance,
     /// The least mean time in this period, and in the one before.
     quickest: [f64; 2],
     period: Instant,
@@ -25,6 +25,15 @@ pub struct Landings {
     rate: f64,
     best: f64,
     verdict: Verdict,
+}
+
+/// What makes landings take longer however few they are.
+#[derive(Clone, Copy, Default)]
+pub struct Hindrance {
+    /// How much longer their way is while the nearest region is lost.
+    pub detour: Duration,
+    /// The least that a sync takes.
+    pub sync: Duration,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -47,8 +56,8 @@ impl Verdict {
 
 impl Landings {
     pub fn new(now: Instant) -> Self {
-        let (noted, detour, rate, best, verdict) = Default::default();
-        Self { noted, judged: now, detour, quickest: [f64::MAX; 2], period: now, rate, best, verdict }
+        let (noted, hindrance, rate, best, verdict) = Default::default();
+        Self { noted, judged: now, hindrance, quickest: [f64::MAX; 2], period: now, rate, best, verdict }
     }
 
     pub fn note(&mut self, time: Duration) {
@@ -78,7 +87,9 @@ impl Landings {
         *new = new.min(taken);
         let quickest = new.min(*old);
         let slack = slack(busy).max(SPREAD * quickest).max(if has_window { 0.0 } else { ONSET_LATENESS });
-        let usual = quickest + self.detour.as_secs_f64();
+        // A disk that is too slow for the load has ever longer syncs, and those must not excuse all.
+        let disk = (SYNCS_IN_A_LANDING * self.hindrance.sync).min(LONGEST_LANDING / 2);
+        let usual = quickest + (self.hindrance.detour + disk).as_secs_f64();
         let lateness = (taken - usual).max(0.0) / slack;
         self.verdict = Verdict { lateness, taken, allowed: usual + slack, best_rate: self.best };
         self.verdict
@@ -136,10 +147,24 @@ mod tests {
     #[test]
     fn a_longer_way_to_another_region_is_no_queue() {
         let mut scene = Scene::calm(70);
-        scene.landings.detour = Duration::from_millis(140);
+        scene.landings.hindrance.detour = Duration::from_millis(140);
         assert_eq!(scene.after(1, 100, 200, true).lateness, 0.0);
-        scene.landings.detour = Duration::ZERO;
+        scene.landings.hindrance.detour = Duration::ZERO;
         assert!(scene.after(1, 100, 200, true).lateness > 1.0);
+    }
+
+    #[test]
+    fn a_slow_disk_is_no_queue_even_on_full_cores_but_excuses_no_long_one() {
+        let mut scene = Scene::calm(70);
+        scene.landings.hindrance.sync = Duration::from_millis(100);
+        for ms in [150, 350, 250].repeat(40) {
+            assert_eq!(scene.after(1, 100, ms, true).lateness, 0.0);
+        }
+        assert!(scene.after(1, 100, 450, true).lateness > 1.0);
+        scene.landings.hindrance.sync = Duration::from_secs(5);
+        assert!(scene.after(1, 100, 800, true).lateness > 1.0);
+        scene.landings.hindrance.sync = Duration::ZERO;
+        assert!(scene.after(1, 100, 150, true).lateness > 1.0);
     }
 
     #[test]

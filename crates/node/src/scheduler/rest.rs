@@ -44,13 +44,28 @@ impl Scheduler {
         }
         let (account, mut work) = (Account::default(), pin!(work));
         let done = poll_fn(|cx| account.charge(|| work.as_mut().poll(cx))).await;
+        self.rest_after(kind, patience, account.sum()).await;
+        done
+    }
+
+    /// The same, for work that has measured itself, and so is counted with its call too.
+    pub async fn give_way_for(&self, kind: Yielding, patience: Patience, used: Duration) {
+        if self.is_pressed() {
+            self.rest_after(kind, patience, used).await;
+        }
+    }
+
+    async fn rest_after(&self, kind: Yielding, patience: Patience, used: Duration) {
         // New work has passed the door on one turn, though it costs many. News is owed, and a watcher who gets none
         // has to work it out.
-        let backlog = if matches!(kind, Yielding::News) { Duration::ZERO } else { self.door.delay() };
-        let rest = rest(account.sum(), self.door.queue_delay() + backlog);
+        let backlog = if matches!(kind, Yielding::News | Yielding::CatchUp) {
+            Duration::ZERO
+        } else {
+            self.door.delay()
+        };
+        let rest = rest(used, self.door.queue_delay() + backlog);
         let rest = if backlog < LONG_BACKLOG { rest } else { 2 * rest };
         pause_until(self.rests[kind as usize].book(rest, patience)).await;
-        done
     }
 
     pub async fn turn_if_pressed(&self, work: Work) -> Result<Option<Turn<'_>>> {
@@ -69,6 +84,7 @@ impl Scheduler {
 pub enum Yielding {
     News,
     Lists,
+    CatchUp,
     Sweeps,
 }
 

@@ -57,6 +57,7 @@ impl Cluster {
         for (id, lead) in (0..).zip(leads) {
             let node = Node::start(Config {
                 is_new_disk: true,
+                memory: None,
                 id: NodeId(id.into()),
                 layout: layout.clone(),
                 secret: [0; 32],

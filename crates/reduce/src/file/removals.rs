@@ -28,6 +28,9 @@ const QUICK_LINES: usize = 1024;
 const OLDER: usize = 4;
 /// It names so many edits for one text, the latest.
 const EACH: usize = 16;
+/// An author's own cut is sought among so many edits before its paste, and among so many of those that are the author's.
+const BEFORE_PASTE: Ref = 512;
+const OWN: usize = 8;
 
 /// What some edits in a row remove, whatever has become of them.
 pub struct Removed(Vec<Line>);
@@ -85,6 +88,9 @@ impl FileState<'_> {
     ) -> Result<Option<Removers>> {
         let (mut reader, count) =
             (Reader::new(self.content, self.content_archive), self.content.records.count());
+        if sought.texts.iter().any(|(_, kind)| matches!(kind, Remover::Own { .. })) {
+            return reader.own_cuts(sought, if is_quick { QUICK_LINES } else { usize::MAX });
+        }
         let (first, last_read) = reader.since(&sought.read)?;
         if is_quick && count - first > QUICK_EDITS {
             return Ok(None);
@@ -93,8 +99,10 @@ impl FileState<'_> {
             sought.texts.iter().zip(0..).map(|((text, kind), at)| (hash(text), (at, *kind, Vec::new())));
         let (mut texts, authors) =
             (Map::from_iter(texts), Set::from_iter(sought.authors.iter().copied().map(start_of)));
-        let (mut next, mut read, mut room) = (first, 0, if is_quick { QUICK_LINES } else { usize::MAX });
-        while next < count && next - first < MOST_EDITS {
+        // In a busy file the first page is taken whole too, as only whole ones are kept.
+        let start = if count - first < PAGE { first } else { first - first % PAGE };
+        let (mut next, mut read, mut room) = (start, 0, if is_quick { QUICK_LINES } else { usize::MAX });
+        while next < count && next - start < MOST_EDITS {
             let edits = next..count.min((next / PAGE + 1) * PAGE);
             let (end, is_full) = (edits.end, edits.len() == PAGE as usize);
             let key = if is_full { Some((reader.header(end - 1)?.source.edit, end)) } else { None };
@@ -108,17 +116,21 @@ impl FileState<'_> {
                     page
                 }
             };
-            for line in &page.0 {
+            for line in page.0.iter().filter(|line| line.by >= first) {
                 let Some((_, kind, found)) = texts.get_mut(&line.hash) else { continue };
                 let counts = match kind {
                     Remover::Any => true,
                     Remover::Telling => line.is_bare || authors.contains(&line.author),
-                    Remover::Wide => line.is_claimed,
+                    Remover::Wide => line.is_claimed || line.is_bare,
+                    Remover::Own { .. } => false,
                 };
                 found.extend(counts.then_some(*line));
             }
             next = end;
         }
+        // The held author's clock may be behind a writer's.
+        let last_read =
+            last_read.max(self.content.records.find(sought.held, self.content_archive)?.unwrap_or(0));
         let mut answer = Removers { edits: Vec::new(), is_partial: next < count };
         for (at, kind, found) in texts.into_values() {
             let mut edits = Vec::new();
@@ -146,6 +158,40 @@ impl FileState<'_> {
 }
 
 impl Reader<'_> {
+    /// For [`Remover::Own`]. `None` if those edits spend more gaps than there is `room` for.
+    fn own_cuts(&mut self, sought: &Removals, mut room: usize) -> Result<Option<Removers>> {
+        let (mut answer, mut own) = (Removers::default(), Vec::new());
+        let Some(paste) = self.track.records.find(sought.held, self.archive)? else {
+            return Ok(Some(answer));
+        };
+        let Source { author, vouched, .. } = self.header(paste)?.source.clone();
+        for edit in (paste.saturating_sub(BEFORE_PASTE).max(1)..paste).rev() {
+            let source = &self.track.records.header(edit, self.archive)?.source;
+            if source.author == author && source.vouched == vouched {
+                own.push((edit, source.edit));
+            }
+            if own.len() == OWN {
+                break;
+            }
+        }
+        let texts =
+            Map::from_iter(sought.texts.iter().zip(0..).map(|((text, kind), at)| (hash(text), (at, *kind))));
+        for (edit, id) in own {
+            let Some(Removed(lines)) = self.removed(edit..edit + 1, &mut room)? else { return Ok(None) };
+            for line in lines {
+                if let Some(&(at, kind)) = texts.get(&line.hash)
+                    && (line.is_bare || kind == Remover::Own { is_bare: false })
+                    && self.stands(line.origin)
+                {
+                    answer.edits.push((at, id));
+                }
+            }
+        }
+        answer.edits.sort_unstable();
+        answer.edits.dedup();
+        Ok(Some(answer))
+    }
+
     /// The first edit that may not have reached one who has `read` some, and the last of those.
     fn since(&mut self, read: &[EditId]) -> Result<(Ref, Ref)> {
         let mut last = 0;

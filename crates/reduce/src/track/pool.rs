@@ -11,11 +11,15 @@ use crate::Archive;
 
 /// Once a pool has this much text of its own, that joins what its copies share.
 const MOST_UNSHARED: usize = 32 << 10;
+/// From then on, so much does.
+const NEXT_UNSHARED: usize = 2 << 10;
+/// Each shared part has so many times the text of the next. So they are few, and a line is seldom copied.
+const GROWTH: usize = 8;
 
 /// A blob is a line of no bytes.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Pool {
-    /// The lines that come before those of `ends`. It has no such part itself.
+    /// The lines that come before those of `ends`.
     shared: Option<Arc<Pool>>,
     #[serde(with = "as_bytes")]
     text: Vec<u8>,
@@ -43,17 +47,19 @@ impl Pool {
 
     /// The place of the first line of `ends`.
     fn first(&self) -> u32 {
-        self.shared.as_ref().map_or(0, |shared| shared.ends.len() as u32)
+        self.shared.as_ref().map_or(0, |shared| shared.first() + shared.ends.len() as u32)
     }
 
     fn size(&self) -> usize {
-        self.text.len() + self.shared.as_ref().map_or(0, |shared| shared.text.len())
+        self.text.len() + self.shared.as_deref().map_or(0, Pool::size)
     }
 
     /// The part that has this place, and the place within that.
     fn part(&self, at: u32) -> (&Pool, u32) {
-        let shared = self.shared.as_deref().filter(|_| at < self.first());
-        shared.map_or_else(|| (self, at - self.first()), |shared| (shared, at))
+        match self.shared.as_ref().map(|shared| shared.part(at)) {
+            Some((part, at)) => at.checked_sub(part.ends.len() as u32).map_or((part, at), |at| (self, at)),
+            None => (self, at),
+        }
     }
 
     /// The lines must have been taken in together.
@@ -100,24 +106,29 @@ impl Pool {
         self.share();
     }
 
-    /// Moves its own lines to the shared part, if they are many. No place changes.
+    /// Makes its own lines a shared part, if they are many. No place changes.
     fn share(&mut self) {
-        // A bound that grows with the pool keeps the work linear, whatever the copies do.
-        if self.text.len() < MOST_UNSHARED.max(self.size() / 32) {
+        if self.text.len() < if self.shared.is_some() { NEXT_UNSHARED } else { MOST_UNSHARED } {
             return;
         }
-        let Some(shared) = self.shared.as_mut().map(Arc::make_mut) else {
-            *self =
-                Pool { tidy: self.tidy, shared: Some(Arc::new(core::mem::take(self))), ..Pool::default() };
-            return;
-        };
-        let (base, own) = (shared.text.len(), core::mem::take(&mut self.segments));
-        make_room(&mut shared.text, self.text.len());
-        shared.text.extend(core::mem::take(&mut self.text));
-        shared.ends.extend(core::mem::take(&mut self.ends).into_iter().map(|end| base + end));
-        shared.segments.retain(|(span, _)| own.binary_search_by_key(&span.edit, |it| it.0.edit).is_err());
-        shared.segments.extend(own);
-        shared.segments.sort();
+        let (tidy, mut part) = (self.tidy, core::mem::take(self));
+        while let Some(earlier) = part.shared.take_if(|it| it.text.len() < GROWTH * part.text.len()) {
+            part = Arc::unwrap_or_clone(earlier).joined(part);
+        }
+        *self = Pool { tidy, shared: Some(Arc::new(part)), ..Pool::default() };
+    }
+
+    /// With the lines of the part that follows it.
+    fn joined(mut self, later: Pool) -> Pool {
+        let (base, own) = (self.text.len(), later.segments);
+        self.text.reserve_exact(later.text.len());
+        self.text.extend(later.text);
+        self.ends.reserve_exact(later.ends.len());
+        self.ends.extend(later.ends.into_iter().map(|end| base + end));
+        self.segments.retain(|(span, _)| own.binary_search_by_key(&span.edit, |it| it.0.edit).is_err());
+        self.segments.extend(own);
+        self.segments.sort();
+        self
     }
 
     /// Takes in the lines of the edit with this header from its patch, and gives the place of some of them.
@@ -134,7 +145,8 @@ impl Pool {
     }
 
     pub fn segments(&self) -> impl Iterator<Item = (Span<Ref>, u32)> {
-        self.shared.iter().flat_map(|shared| &shared.segments).chain(&self.segments).copied()
+        let parts = core::iter::successors(Some(self), |part| part.shared.as_deref());
+        parts.flat_map(|part| &part.segments).copied()
     }
 
     /// A pool of only these lines, each given with its place here.

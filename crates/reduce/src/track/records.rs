@@ -321,7 +321,7 @@ impl Records {
     }
 
     pub fn copy_weight(&self) -> usize {
-        self.fresh.len() + self.decoded.copy_weight() + self.added.copy_weight()
+        self.fresh.len()
     }
 
     pub fn weight(&self) -> usize {

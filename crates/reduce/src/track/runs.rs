@@ -128,7 +128,7 @@ impl Runs {
     }
 
     pub fn copy_weight(&self) -> usize {
-        size_of_val(&self.blocks[..]) + size_of_val(&self.places[..]) + self.index.copy_weight()
+        size_of_val(&self.blocks[..]) + size_of_val(&self.places[..])
     }
 
     pub fn weight(&self) -> usize {

@@ -5,25 +5,140 @@ use core::ops::{Bound, RangeBounds};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-/// A chunk with more entries is cut in two. The first change to a chunk after a copy clones this many at most.
-const CHUNK: usize = 64;
+/// A node with so many entries or children is cut in two. The first change after a copy clones one node of each level.
+const WIDTH: usize = 32;
 
-/// It is encoded as a `BTreeMap` is.
+/// A B-tree. It is encoded as a `BTreeMap` is.
 #[derive(Clone, Debug)]
 pub struct SharedMap<K, V> {
-    /// Ascending, and none is empty. Each comes with a key that no earlier chunk reaches, and that none of its own is
-    /// below, unless it is the first.
-    chunks: Vec<(K, Chunk<K, V>)>,
+    root: Option<Node<K, V>>,
     len: usize,
 }
 
-type Chunk<K, V> = Arc<Vec<(K, V)>>;
+/// Ascending, and never empty.
+#[derive(Clone, Debug)]
+enum Node<K, V> {
+    Leaf(Items<K, V>),
+    /// Each child but the first comes with a key that no earlier one reaches, and that none of its own is below.
+    Branch(Items<K, Node<K, V>>),
+}
+
+type Items<K, T> = Arc<Vec<(K, T)>>;
 pub type SharedSet<K> = SharedMap<K, ()>;
 
 impl<K, V> Default for SharedMap<K, V> {
     fn default() -> Self {
-        Self { chunks: Vec::new(), len: 0 }
+        Self { root: None, len: 0 }
     }
+}
+
+fn search<K: Ord, V>(entries: &[(K, V)], key: &K) -> Result<usize, usize> {
+    entries.binary_search_by(|(other, _)| other.cmp(key))
+}
+
+fn child_for<K: Ord, T>(children: &[(K, T)], key: &K) -> usize {
+    children[1..].partition_point(|(least, _)| least <= key)
+}
+
+/// Gives the later part and its first key, if that has filled the node. Keys that come in order leave full nodes behind.
+fn insert_at<K: Copy, T>(items: &mut Vec<(K, T)>, at: usize, item: (K, T)) -> Option<(K, Items<K, T>)> {
+    items.insert(at, item);
+    let later =
+        (items.len() >= WIDTH).then(|| items.split_off(if at == WIDTH - 1 { at } else { WIDTH / 2 }))?;
+    Some((later[0].0, Arc::new(later)))
+}
+
+impl<K: Ord + Copy, V: Clone> Node<K, V> {
+    fn width(&self) -> usize {
+        match self {
+            Node::Leaf(entries) => entries.len(),
+            Node::Branch(children) => children.len(),
+        }
+    }
+
+    fn get_mut(&mut self, key: &K) -> Option<&mut V> {
+        match self {
+            Node::Leaf(entries) => search(entries, key).ok().map(|at| &mut Arc::make_mut(entries)[at].1),
+            Node::Branch(children) => {
+                let at = child_for(children, key);
+                Arc::make_mut(children)[at].1.get_mut(key)
+            }
+        }
+    }
+
+    /// Gives the node that it has split off, if any.
+    fn insert(&mut self, key: K, value: V, old: &mut Option<V>) -> Option<(K, Self)> {
+        match self {
+            Node::Leaf(entries) => {
+                let entries = Arc::make_mut(entries);
+                match search(entries, &key) {
+                    Ok(at) => *old = Some(core::mem::replace(&mut entries[at].1, value)),
+                    Err(at) => {
+                        return insert_at(entries, at, (key, value)).map(|it| (it.0, Node::Leaf(it.1)));
+                    }
+                }
+                None
+            }
+            Node::Branch(children) => {
+                let (at, children) = (child_for(children, &key), Arc::make_mut(children));
+                let later = children[at].1.insert(key, value, old)?;
+                insert_at(children, at + 1, later).map(|it| (it.0, Node::Branch(it.1)))
+            }
+        }
+    }
+
+    /// This may leave it empty.
+    fn remove(&mut self, key: &K) -> Option<V> {
+        let children = match self {
+            Node::Leaf(entries) => {
+                return search(entries, key).ok().map(|at| Arc::make_mut(entries).remove(at).1);
+            }
+            Node::Branch(children) => Arc::make_mut(children),
+        };
+        let at = child_for(children, key);
+        let value = children[at].1.remove(key);
+        if children[at].1.width() == 0 {
+            children.remove(at);
+        } else if let [(_, first), (least, second), ..] = &mut children[at.saturating_sub(1)..]
+            && first.width() + second.width() <= WIDTH / 2
+        {
+            match (first, second) {
+                (Node::Leaf(first), Node::Leaf(second)) => Arc::make_mut(first).extend_from_slice(second),
+                (Node::Branch(first), Node::Branch(second)) => {
+                    Arc::make_mut(first).push((*least, second[0].1.clone()));
+                    Arc::make_mut(first).extend_from_slice(&second[1..]);
+                }
+                _ => unreachable!("all leaves are equally deep"),
+            }
+            children.remove(at.max(1));
+        }
+        value
+    }
+
+    fn last(&self) -> Option<&(K, V)> {
+        match self {
+            Node::Leaf(entries) => entries.last(),
+            Node::Branch(children) => children.last()?.1.last(),
+        }
+    }
+
+    fn take_all(self, all: &mut Vec<(K, V)>) {
+        match self {
+            Node::Leaf(entries) if all.is_empty() => *all = Arc::unwrap_or_clone(entries),
+            Node::Leaf(entries) => all.extend(Arc::unwrap_or_clone(entries)),
+            Node::Branch(children) => {
+                Arc::unwrap_or_clone(children).into_iter().for_each(|it| it.1.take_all(all))
+            }
+        }
+    }
+}
+
+/// The entries of one leaf, with what stands on either side of it.
+struct Place<'a, K, V> {
+    entries: &'a [(K, V)],
+    before: Option<&'a Node<K, V>>,
+    /// A key that leads to the next leaf.
+    next: Option<&'a K>,
 }
 
 impl<K: Ord + Copy, V: Clone> SharedMap<K, V> {
@@ -35,119 +150,123 @@ impl<K: Ord + Copy, V: Clone> SharedMap<K, V> {
         self.len == 0
     }
 
-    /// The bytes that a copy takes before it is changed.
-    pub fn copy_weight(&self) -> usize {
-        size_of_val(&self.chunks[..])
-    }
-
-    /// The chunk that would have this key, and its place there or where it would go.
-    fn find(&self, key: &K) -> (usize, Result<usize, usize>) {
-        let chunk = self.chunks.partition_point(|(least, _)| least <= key).saturating_sub(1);
-        let search = |(_, entries): &(K, Chunk<K, V>)| entries.binary_search_by(|(other, _)| other.cmp(key));
-        (chunk, self.chunks.get(chunk).map_or(Err(0), search))
+    /// The leaf that would have this key, or else the first.
+    #[inline]
+    fn place(&self, key: Option<&K>) -> Place<'_, K, V> {
+        let (mut place, mut node) = (Place { entries: &[], before: None, next: None }, self.root.as_ref());
+        loop {
+            match node {
+                None => return place,
+                Some(Node::Leaf(entries)) => return Place { entries, ..place },
+                Some(Node::Branch(children)) => {
+                    let at = key.map_or(0, |key| child_for(children, key));
+                    place.before = at.checked_sub(1).map(|at| &children[at].1).or(place.before);
+                    place.next = children.get(at + 1).map(|it| &it.0).or(place.next);
+                    node = Some(&children[at].1);
+                }
+            }
+        }
     }
 
     pub fn get(&self, key: &K) -> Option<&V> {
-        let (chunk, at) = self.find(key);
-        at.ok().map(|at| &self.chunks[chunk].1[at].1)
+        let entries = self.place(Some(key)).entries;
+        search(entries, key).ok().map(|at| &entries[at].1)
     }
 
+    /// It copies what leads to the key, so most that are asked for should be there.
     pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
-        let (chunk, at) = self.find(key);
-        at.ok().map(|at| &mut Arc::make_mut(&mut self.chunks[chunk].1)[at].1)
+        self.root.as_mut()?.get_mut(key)
     }
 
     pub fn contains_key(&self, key: &K) -> bool {
-        self.find(key).1.is_ok()
+        self.get(key).is_some()
     }
 
     pub fn insert(&mut self, key: K, value: V) -> Option<V> {
-        let (chunk, at) = self.find(&key);
-        let Some((_, entries)) = self.chunks.get_mut(chunk) else {
-            *self = Self { chunks: vec![(key, Arc::new(vec![(key, value)]))], len: 1 };
-            return None;
-        };
-        let entries = Arc::make_mut(entries);
-        match at {
-            Ok(at) => return Some(core::mem::replace(&mut entries[at].1, value)),
-            Err(at) => entries.insert(at, (key, value)),
+        let mut old = None;
+        let root = self.root.get_or_insert_with(|| Node::Leaf(Arc::new(Vec::with_capacity(1))));
+        if let Some(later) = root.insert(key, value, &mut old) {
+            self.root = self.root.take().map(|first| Node::Branch(Arc::new(vec![(key, first), later])));
         }
-        self.len += 1;
-        if entries.len() >= CHUNK {
-            // Keys that come in order leave full chunks behind.
-            let later = entries.split_off(if at == Err(CHUNK - 1) { CHUNK - 1 } else { CHUNK / 2 });
-            self.chunks[chunk].0 = entries[0].0;
-            self.chunks.insert(chunk + 1, (later[0].0, Arc::new(later)));
-        }
-        None
+        self.len += usize::from(old.is_none());
+        old
     }
 
+    /// As [`SharedMap::get_mut`].
     pub fn remove(&mut self, key: &K) -> Option<V> {
-        let (chunk, at) = self.find(key);
-        let (at, entries) = (at.ok()?, Arc::make_mut(&mut self.chunks[chunk].1));
-        let (_, value) = entries.remove(at);
+        let value = self.root.as_mut()?.remove(key)?;
         self.len -= 1;
-        if self.len == 0 {
-            self.chunks = Vec::new();
-        } else if entries.is_empty() {
-            self.chunks.remove(chunk);
-        } else if let [(_, first), (_, second), ..] = &mut self.chunks[chunk.saturating_sub(1)..]
-            && first.len() + second.len() <= CHUNK / 2
+        while let Some(Node::Branch(children)) = &self.root
+            && let [(_, only)] = &children[..]
         {
-            Arc::make_mut(first).extend_from_slice(second);
-            self.chunks.remove(chunk.max(1));
+            self.root = Some(only.clone());
         }
+        self.root.take_if(|_| self.len == 0);
         Some(value)
     }
 
-    pub fn iter(&self) -> impl DoubleEndedIterator<Item = (&K, &V)> {
-        self.chunks.iter().flat_map(|(_, entries)| entries.iter()).map(|(key, value)| (key, value))
+    pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
+        self.range(..)
     }
 
-    pub fn keys(&self) -> impl DoubleEndedIterator<Item = &K> {
+    pub fn keys(&self) -> impl Iterator<Item = &K> {
         self.iter().map(|(key, _)| key)
     }
 
-    pub fn values(&self) -> impl DoubleEndedIterator<Item = &V> {
+    pub fn values(&self) -> impl Iterator<Item = &V> {
         self.iter().map(|(_, value)| value)
     }
 
     pub fn range<R: RangeBounds<K>>(&self, range: R) -> impl Iterator<Item = (&K, &V)> + use<'_, K, V, R> {
-        let (chunk, skip) = match range.start_bound() {
-            Bound::Unbounded => (0, 0),
-            bound @ (Bound::Included(key) | Bound::Excluded(key)) => match self.find(key) {
-                (chunk, Ok(at)) => (chunk, at + usize::from(matches!(bound, Bound::Excluded(_)))),
-                (chunk, Err(at)) => (chunk, at),
-            },
+        let (first, is_left_out) = match range.start_bound() {
+            Bound::Unbounded => (None, false),
+            Bound::Included(key) => (Some(key), false),
+            Bound::Excluded(key) => (Some(key), true),
         };
-        let mut chunks = self.chunks[chunk..].iter().map(|(_, entries)| &entries[..]);
-        let entries = chunks.next().map_or(&[][..], |first| &first[skip..]).iter().chain(chunks.flatten());
-        entries.map(|(key, value)| (key, value)).take_while(move |(key, _)| range.contains(key))
+        let Place { entries, mut next, .. } = self.place(first);
+        let found = first.map_or(Err(0), |key| search(entries, key));
+        let skip = found.map_or_else(|at| at, |at| at + usize::from(is_left_out));
+        let mut entries = entries[skip..].iter();
+        let all = core::iter::from_fn(move || {
+            entries.next().or_else(|| {
+                let place = self.place(Some(next?));
+                (entries, next) = (place.entries.iter(), place.next);
+                entries.next()
+            })
+        });
+        all.map(|(key, value)| (key, value)).take_while(move |(key, _)| range.contains(key))
     }
 
     /// The last entry whose key is not above this one.
     pub fn at_most(&self, key: &K) -> Option<&(K, V)> {
-        match self.find(key) {
-            (chunk, Ok(at)) => Some(&self.chunks[chunk].1[at]),
-            (chunk, Err(0)) => self.chunks[chunk.checked_sub(1)?].1.last(),
-            (chunk, Err(at)) => Some(&self.chunks[chunk].1[at - 1]),
-        }
+        let Place { entries, before, .. } = self.place(Some(key));
+        entries[..entries.partition_point(|it| it.0 <= *key)].last().or_else(|| before?.last())
     }
 
     /// Empties it, and gives the entries in order.
     pub fn drain(&mut self) -> impl Iterator<Item = (K, V)> + use<K, V> {
-        core::mem::take(self).chunks.into_iter().flat_map(|(_, entries)| Arc::unwrap_or_clone(entries))
+        let mut all = Vec::new();
+        core::mem::take(self).root.into_iter().for_each(|root| root.take_all(&mut all));
+        all.into_iter()
     }
 }
 
 impl<V: Clone> SharedMap<u32, V> {
     /// As [`SharedMap::get`], for keys that mostly come in a row. A search would wait for memory at each step.
     pub fn get_in_row(&self, key: u32) -> Option<&V> {
-        let chunk = self.chunks.partition_point(|(least, _)| *least <= key).saturating_sub(1);
-        let (least, entries) = self.chunks.get(chunk)?;
-        match entries.get(key.wrapping_sub(*least) as usize) {
+        let (mut node, mut least) = (self.root.as_ref()?, 0);
+        let entries = loop {
+            match node {
+                Node::Leaf(entries) => break entries,
+                Node::Branch(children) => {
+                    let at = child_for(children, &key);
+                    (node, least) = (&children[at].1, if at == 0 { least } else { children[at].0 });
+                }
+            }
+        };
+        match entries.get((key - least) as usize) {
             Some((found, value)) if *found == key => Some(value),
-            _ => entries.binary_search_by_key(&key, |(key, _)| *key).ok().map(|at| &entries[at].1),
+            _ => search(entries, &key).ok().map(|at| &entries[at].1),
         }
     }
 }
@@ -190,16 +309,22 @@ mod tests {
 
     #[test]
     fn it_and_its_copies_behave_as_ordered_maps() {
+        // The larger has three levels.
+        [1000, 6000].into_iter().for_each(behaves_with);
+    }
+
+    fn behaves_with(keys: u32) {
         let (mut rng, mut copies) = (StdRng::seed_from_u64(1), Vec::new());
         let (mut map, mut plain) = (SharedMap::default(), BTreeMap::new());
-        for step in 0..60_000u32 {
+        for step in 0..60 * keys {
             // It grows in order, against it and at random, and shrinks to nothing between.
-            let key = [step % 1000, 999 - step % 1000, rng.gen_range(0..1000)][step as usize / 7000 % 3];
-            match rng.gen_bool([0.9, 0.5, 0.0][step as usize / 2500 % 3]) {
+            let key =
+                [step % keys, keys - 1 - step % keys, rng.gen_range(0..keys)][(step / keys / 7 % 3) as usize];
+            match rng.gen_bool([0.9, 0.5, 0.0][(2 * step / keys / 5 % 3) as usize]) {
                 true => assert_eq!(map.insert(key, step), plain.insert(key, step)),
                 false => assert_eq!(map.remove(&key), plain.remove(&key)),
             }
-            let key = rng.gen_range(0..1000);
+            let key = rng.gen_range(0..keys);
             [map.get_mut(&key), plain.get_mut(&key)].into_iter().flatten().for_each(|value| *value += 1);
             assert_eq!(map.get_in_row(key), plain.get(&key));
             let range = (Bound::Excluded(key), Bound::Included(key + 9));
@@ -208,11 +333,12 @@ mod tests {
                     && map.range(key..key + 9).eq(plain.range(key..key + 9))
             );
             assert_eq!(map.at_most(&key).map(|it| it.0), plain.range(..=key).next_back().map(|it| *it.0));
-            copies.extend((step % 200 == 0).then(|| (map.clone(), plain.clone())));
+            copies.extend((step % (keys / 5) == 0).then(|| (map.clone(), plain.clone())));
         }
         for (map, plain) in copies {
             assert!(map.len() == plain.len() && map.iter().eq(&plain));
             assert_eq!(ogv_core::codec::encode(&map), ogv_core::codec::encode(&plain));
+            assert!(map.clone().drain().eq(plain));
         }
     }
 }

@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::{Edit, FileView, OpId, Piece, Result, split_lines};
+use ogv_core::{Edit, FileView, OpId, Piece, Result, Signed, split_lines};
 use ogv_edit::branch::{Branch, WorkEdit};
 use ogv_edit::predict::items;
-use ogv_edit::{Draft, Step, edits_since, work_of};
+use ogv_edit::{
+    Draft, MOST_ENDS, MOST_FILES, NEAREST_WORKS, Step, Work, edits_since, may_cut_or_paste, work_of,
+};
 
 use super::conflicts::Contest;
 use crate::Snapshot;
@@ -24,7 +26,7 @@ struct Sought<'a> {
 
 impl Snapshot {
     /// Refuses a decision that loses or doubles a line which has been moved between files. It reads nothing for a
-    /// change to one file that meets only such work.
+    /// change to one file that meets only such work, unless that looks like a cut or a paste.
     pub(super) async fn tally(
         &self,
         contest: &Contest,
@@ -32,6 +34,9 @@ impl Snapshot {
         draft: &mut Draft,
     ) -> Result<()> {
         let branch = contest.at.branch();
+        if let Some(now) = &contest.file.view {
+            draft.refuse_pasting_again(branch, now, &contest.file.stuck)?;
+        }
         let held = contest.file.stuck.iter().filter_map(|it| contest.at.edit(*it));
         let held = BTreeMap::from_iter(held.flat_map(|it| branch.change_of(it.work)).map(|it| (it.id, it)));
         let rest = held.into_values().filter(|it| contest.is_elsewhere(it) && writes_a_gain(it.edit, draft));
@@ -41,6 +46,7 @@ impl Snapshot {
         if draft.deciding.tally.has_gains() {
             rivals.extend(contest.removers(rival));
         }
+        self.trace_other_ends(contest, rivals.clone(), draft).await?;
         let sought = Sought { contest, writers: &writers, is_wide: !rest.is_empty() };
         // A line that one of them has moved may have been moved on from there.
         if let Some(since) = self.trace_moves(sought, rivals.clone(), draft).await? {
@@ -90,6 +96,45 @@ impl Snapshot {
             }
         }
         Ok(stamps.into_iter().min())
+    }
+
+    /// Gives the draft the moves that some `rivals` have begun or ended in another change.
+    async fn trace_other_ends(
+        &self,
+        contest: &Contest,
+        mut rivals: BTreeSet<OpId>,
+        draft: &mut Draft,
+    ) -> Result<()> {
+        let (main, branch) = (contest.at.main(), contest.at.branch());
+        let works = branch.works().iter().filter(|it| rivals.remove(&it.id));
+        let edits = works.flat_map(|work| branch.change_of(work).filter(|it| it.id.op == work.id));
+        let ends = Vec::from_iter(edits.filter(|it| !contest.is_elsewhere(it) && it.may_cut_or_paste()));
+        for end in ends.into_iter().take(MOST_ENDS) {
+            // A key that has been renewed has several grants.
+            let authors =
+                self.authors(BTreeSet::from_iter(branch.works().iter().map(|it| it.op.author))).await?;
+            let by = |it: &'_ Signed| (authors.get(it.op.author).grant.key, it.op.vouched.clone());
+            let own = Vec::from_iter(branch.works().iter().filter(|it| by(it) == by(end.work)));
+            let at = own.iter().position(|it| it.id == end.id.op).unwrap_or_default();
+            let near = own[at.saturating_sub(NEAREST_WORKS)..own.len().min(at + NEAREST_WORKS + 1)].iter();
+            let near = near.filter(|it| it.id != end.id.op).map(|it| Vec::from_iter(branch.change_of(it)));
+            let mut near = Vec::from_iter(near.filter(|it| it.len() <= MOST_FILES).flatten());
+            if near.iter().any(|it| contest.is_elsewhere(it)) {
+                let step = self.steps_of_work(branch, vec![end]).await?.remove(0);
+                let wanted = step.other_ends(near.iter().map(|it| (it.id, it.edit)).collect());
+                near.retain(|it| wanted.contains_key(&it.id) && contest.is_elsewhere(it));
+                draft.findings.moves.add_in_two_changes(&step, &self.steps_of_work(branch, near).await?);
+            }
+        }
+        let signed = main.by_id(rivals).await?;
+        let ends = work_of(signed.values()).into_iter();
+        let ends = ends.filter(|(id, edit)| edit.file(*id) == contest.id && may_cut_or_paste(edit));
+        for (id, step) in main.steps_of(Work::from_iter(ends.take(MOST_ENDS))).await? {
+            let near = main.changes_around(&signed[&id.op]).await?;
+            let others = main.live().steps_of(step.other_ends(work_of(&near))).await?;
+            draft.findings.moves.add_in_two_changes(&step, others.values());
+        }
+        Ok(())
     }
 
     async fn steps_of_work(&self, branch: &Branch, edits: Vec<WorkEdit<'_>>) -> Result<Vec<Step>> {

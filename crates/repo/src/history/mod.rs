@@ -1,7 +1,9 @@
 //! The past: logs, cuts, tags, authors and differences.
 
+pub(crate) mod around;
 pub(crate) mod bisect;
 pub(crate) mod blame;
+pub(crate) mod busiest;
 pub(crate) mod differences;
 pub(crate) mod earlier;
 pub(crate) mod explained;

@@ -3,6 +3,7 @@
 pub(crate) mod branches;
 pub(crate) mod compare;
 pub(crate) mod deadline;
+mod hearing;
 pub(crate) mod own_edits;
 pub(crate) mod setbacks;
 pub(crate) mod watch;

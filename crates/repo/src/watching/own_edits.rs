@@ -2,52 +2,33 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use futures::{StreamExt, TryStreamExt, stream};
-use ogv_core::api::{self, Notices, OpenConflict, Subject};
-use ogv_core::{Fate, FileView, OpId, RepoPath, Result, Shard, Token};
+use futures::{StreamExt, stream};
+use ogv_core::api::{self, OpenConflict, Subject};
+use ogv_core::{Fate, FileView, OpId, RepoPath, Result, Token};
 use ogv_transport::in_order;
 
 use crate::report::{Conflict, Contender, Credit};
+use crate::watching::hearing::{Heard, Hearing, Outlines};
 use crate::{Happened, Notice, Snapshot, Stream, Update};
-
-/// Some conflicts with all their files, and the cut at which they are so.
-type Outlines = (Vec<OpenConflict>, Token);
 
 impl Snapshot {
     pub(crate) fn pushed(&self, since: Token, author: OpId, scope: RepoPath) -> Stream<Update> {
         let (wants_outlines, known) = (scope.0.is_empty(), self.known.clone());
         let knows_own = move || known.met.has_landed();
-        let (client, polls) =
-            (self.clone(), self.polls(Subject::Author(author), since.clone(), wants_outlines, knows_own));
-        let updates = stream::try_unfold((since, polls), move |(since, mut polls)| {
-            let (client, scope) = (client.clone(), scope.clone());
-            async move {
-                let Some(heard) = polls.try_next().await? else { return Ok(None) };
-                let token = heard.cursor.since.clone();
-                let (notices, outlines) = client.without_gap(author, &since, heard).await?;
-                let update = Update { since, token: token.clone(), ..Update::default() };
-                Ok(Some((client.told(update, author, &scope, notices, outlines).await?, (token, polls))))
-            }
-        });
+        let polls = self.polls(Subject::Author(author), since.clone(), wants_outlines, knows_own);
+        let updates =
+            stream::try_unfold(Hearing::new(self.clone(), author, polls, since), move |mut hearing| {
+                let scope = scope.clone();
+                async move {
+                    let Some(Heard { since, notices, outlines }) = hearing.next().await? else {
+                        return Ok(None);
+                    };
+                    let update = Update { since, token: hearing.token().clone(), ..Update::default() };
+                    let client = hearing.client.clone();
+                    Ok(Some((client.told(update, author, &scope, notices, outlines).await?, hearing)))
+                }
+            });
         updates.boxed()
-    }
-
-    /// The notices of one answer. Where a node has forgotten some, they are worked out.
-    async fn without_gap(
-        &self,
-        author: OpId,
-        since: &Token,
-        heard: Notices,
-    ) -> Result<(Vec<api::Notice>, Option<Outlines>)> {
-        if heard.is_complete() {
-            return Ok((heard.notices, heard.outlines));
-        }
-        let Notices { mut notices, missed, .. } = heard;
-        let exact = self.snapshot().await?;
-        self.observe(&exact.token())?;
-        notices.retain(|notice| !missed.contains(Shard::of_file(notice.file)));
-        notices.extend(exact.happened(Subject::Author(author), since.clone(), missed).await?);
-        Ok((notices, None))
     }
 
     /// Adds to `update` what the nodes' notices mean for the author. `outlines` are read unless they came along.

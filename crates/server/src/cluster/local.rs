@@ -19,7 +19,7 @@ use super::faults::{FAULTS, Faults};
 use crate::monitor::is_serving;
 use crate::process::Report;
 use crate::server::POLL;
-use crate::{Config, files};
+use crate::{Config, data, files};
 
 pub(super) const LOG: &str = "node.log";
 /// How long to wait for nodes that may be paused or cut off, and so may never get further.
@@ -44,6 +44,7 @@ impl ClusterDir {
         self.check_local()?;
         crate::process::raise_file_limit();
         let mut children: Vec<Option<Child>> = self.nodes().iter().map(|_| None).collect();
+        let emptied = self.emptied();
         let (deadline, mut serving_since) = (Instant::now() + patience, None);
         loop {
             // A node that was just killed looks alive for a moment, and is started on a later round.
@@ -51,7 +52,12 @@ impl ClusterDir {
             let reports = self.reports()?;
             for ((node, report), child) in self.nodes().iter().zip(&reports).zip(&mut children) {
                 match (report, child.as_mut().map(Child::try_wait).transpose()?) {
-                    (None, None) => *child = Some(self.spawn(program, node)?),
+                    (None, None) => {
+                        if let Some(config) = emptied.iter().find(|it| it.name == node.name) {
+                            crate::take_new_disk(config)?;
+                        }
+                        *child = Some(self.spawn(program, node)?);
+                    }
                     (None, Some(Some(_exited))) => return Err(self.why_stopped(node)),
                     _ => {}
                 }
@@ -82,6 +88,22 @@ impl ClusterDir {
                 return running.map(|(node, report)| self.describe(node, report)).collect();
             }
         }
+    }
+
+    /// The nodes whose data directories are gone from their folders. A mount point would be there, so `up` makes new
+    /// ones, as at the first start. It never marks enough seats to found a group again.
+    fn emptied(&self) -> Vec<Config> {
+        let layout = &self.layout.layout;
+        let config = |id| Config::load(&self.folder(&layout.node(id).name)).ok();
+        let is_spared = |id| {
+            layout.seat_of(id).map(|group| &layout.groups[group]).is_none_or(|group| {
+                let is_unused = |&&seat: &&_| config(seat).is_none_or(|it| !data::has_served(&it.data));
+                group.seats.iter().filter(is_unused).count() < group.majority()
+            })
+        };
+        let is_gone =
+            |it: &Config| it.data == it.folder.join(super::DATA) && it.data.symlink_metadata().is_err();
+        layout.members().filter_map(|id| config(id).filter(|it| is_gone(it) && is_spared(id))).collect()
     }
 
     /// Stops every node, and returns how many ran.

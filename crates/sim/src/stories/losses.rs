@@ -15,7 +15,7 @@ impl World {
             .collect()
     }
 
-    fn await_alarm(&mut self, words: &str) {
+    pub(super) fn await_alarm(&mut self, words: &str) {
         let is_up = self.run_until(20_000, |world| world.alarms().iter().any(|alarm| alarm.contains(words)));
         assert!(is_up, "{words:?} is not in {:?}", self.alarms());
     }
@@ -26,7 +26,7 @@ impl World {
         }
     }
 
-    fn restart_on(&mut self, nodes: &[u16], disk: impl Fn(&mut Self, NodeId) -> MemoryDisk) {
+    pub(super) fn restart_on(&mut self, nodes: &[u16], disk: impl Fn(&mut Self, NodeId) -> MemoryDisk) {
         let nodes = Vec::from_iter(nodes.iter().map(|&node| NodeId(node)));
         nodes.iter().for_each(|&node| self.cut_power(node).unwrap());
         for node in nodes {
@@ -36,7 +36,7 @@ impl World {
     }
 
     /// As `ogv cluster accept-loss` does. Then every node must be ready, with no alarm about a loss.
-    fn accept_loss(&mut self, admin: &Client) {
+    pub(super) fn accept_loss(&mut self, admin: &Client) {
         self.run_for(5000);
         let mut layout = self.layout().clone();
         layout.version += 1;
@@ -66,7 +66,7 @@ impl World {
     }
 
     /// Which of `paths` each region has, which must be the same.
-    fn present(&mut self, admins: &[Client], paths: &[&'static str]) -> Vec<&'static str> {
+    pub(super) fn present(&mut self, admins: &[Client], paths: &[&'static str]) -> Vec<&'static str> {
         let mut found = Vec::from_iter(admins.iter().enumerate().map(|(region, admin)| {
             let (client, paths) = (fresh(admin), paths.to_vec());
             self.wait(region, async move {
@@ -80,7 +80,7 @@ impl World {
         found.remove(0)
     }
 
-    fn refusal_of(&mut self, admin: &Client, token: &Token) -> Code {
+    pub(super) fn refusal_of(&mut self, admin: &Client, token: &Token) -> Code {
         let client = fresh(admin).at(token.clone()).with_timeout(Duration::from_secs(5));
         self.wait(0, async move { Ok(client.cut().await.unwrap_err().code) })
     }
@@ -94,7 +94,7 @@ impl World {
 }
 
 /// A session that has seen nothing.
-fn fresh(admin: &Client) -> Client {
+pub(super) fn fresh(admin: &Client) -> Client {
     admin.cluster().client_for(admin.signer().key.clone(), admin.signer().author)
 }
 
@@ -187,10 +187,7 @@ fn late_volumes_hide_no_acknowledged_write() {
         let holders = Vec::from_iter(world.layout().groups[0].holders().map(|node| node.0));
         let (late, others) = holders.split_at(if placement == Placement::Global { 2 } else { 3 });
         world.snapshot(late);
-        world.restart_on(late, |world, node| {
-            world.machine(node).harm = Some(crate::world::Harm::Forgot);
-            MemoryDisk::new(node.0.into())
-        });
+        world.restart_on(late, |_, node| crate::marking::unmarked_disk(node.0.into()));
         world.await_alarm("began on empty disks");
         world.converge().unwrap();
         let writer = fresh(&clients[0]).on_node(NodeId(late[0]));

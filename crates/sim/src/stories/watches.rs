@@ -1,5 +1,7 @@
 //! A watch at one node hears of every shard, whichever node fails.
 
+mod gaps;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -37,8 +39,14 @@ impl Scene {
     }
 
     fn on(nodes: usize) -> Self {
-        let (world, clients) =
-            cluster(nodes, 3, Placement::Global, |world| found_at(world, Level::SUPPORTED, 0).unwrap());
+        Self::tuned(nodes, |_| {})
+    }
+
+    fn tuned(nodes: usize, tune: impl FnOnce(&mut World)) -> Self {
+        let (world, clients) = cluster(nodes, 3, Placement::Global, |world| {
+            found_at(world, Level::SUPPORTED, 0).unwrap();
+            tune(world)
+        });
         let (shard, layout) = (Shard::of_key(world.admin.public()), world.layout().clone());
         let home = layout.mailboxes("r0").iter().find(|(_, keys)| keys.contains(shard)).unwrap().0;
         let (watcher, writer) = (clients[0].clone(), clients[1].clone());
@@ -283,8 +291,7 @@ fn a_watcher_hears_nothing_from_before_its_start_when_a_node_loses_its_disk() {
         let old = scene.hold_edits();
         scene.watch();
         scene.world.kill(struck).unwrap();
-        scene.world.machine(struck).disk = MemoryDisk::new(1);
-        scene.world.machine(struck).harm = Some(crate::world::Harm::Forgot);
+        scene.world.machine(struck).disk = crate::marking::unmarked_disk(1);
         let meanwhile = scene.hold_edits();
         scene.world.mend().unwrap();
         for _ in 0..5 {
@@ -303,8 +310,7 @@ fn a_watcher_with_an_old_token_hears_nothing_from_before_it_once_rebuilt_views_h
     let later = BTreeSet::from_iter((0..4).flat_map(|_| scene.hold_edits()));
     for struck in [0, 3, 6].map(NodeId) {
         scene.world.kill(struck).unwrap();
-        scene.world.machine(struck).disk = MemoryDisk::new(1);
-        scene.world.machine(struck).harm = Some(crate::world::Harm::Forgot);
+        scene.world.machine(struck).disk = crate::marking::unmarked_disk(1);
         scene.world.mend().unwrap();
         scene.world.run_for(21_000);
     }

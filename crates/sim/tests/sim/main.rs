@@ -25,7 +25,7 @@ fn the_promises_hold_for_users() {
     for (what, fewest) in [("landings", 15), ("clients killed", 1)] {
         assert!(counts.0[what] > fewest * runs.len(), "{counts:?}");
     }
-    assert!(counts.0["overloads"] > 2 && counts.0["upgrades"] > 2, "{counts:?}");
+    assert!(counts.0["overloads"] > 2 && counts.0["upgrades"] > 2 && counts.0["dissolves"] > 2, "{counts:?}");
 }
 
 #[test]
@@ -103,7 +103,6 @@ fn a_repair_that_was_not_synced_does_not_count() {
 /// A client with a short timeout sends its tag again and again.
 #[test]
 fn copies_of_a_tag_do_not_pile_up() {
-    assert_eq!(ogv_sim::run_without_upgrade(771_001_061, Cast::Untidy).broken, None);
     assert_eq!(ogv_sim::run(771_001_061, Cast::Untidy).broken, None);
 }
 

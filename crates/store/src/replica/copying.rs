@@ -174,9 +174,8 @@ impl Replica {
 
     /// Says whether the reply waits for the disk.
     pub(super) fn pushed(&mut self, link: usize, ticket: Ticket, push: Push) -> bool {
-        let Some(first) = push.records.first().filter(|_| push.stream != self.own.stream) else {
-            return false;
-        };
+        let is_taken = push.stream != self.own.stream && self.takes_pushes_of(link);
+        let Some(first) = push.records.first().filter(|_| is_taken) else { return false };
         let stream = self.streams.entry(push.stream).or_default();
         let in_turn = first.number <= stream.accepted() + 1;
         if !in_turn {
@@ -194,6 +193,12 @@ impl Replica {
         waits
     }
 
+    /// Answers every push now, with what is synced so far.
+    pub(super) fn pay_what_is_owed(&mut self) {
+        let owed = Vec::from_iter(self.streams.values_mut().flat_map(|it| std::mem::take(&mut it.owed)));
+        owed.into_iter().for_each(|(_, link, ticket)| self.reply(link, ticket));
+    }
+
     pub(super) fn arriving(&mut self, id: StreamId, first: u64) {
         let fetching = self.streams.get_mut(&id).and_then(|stream| stream.fetching.as_mut());
         if let Some((_, deadline)) = fetching.filter(|(awaited, _)| *awaited == first) {
@@ -208,12 +213,13 @@ impl Replica {
     }
 
     pub(super) fn fetched(&mut self, id: StreamId, first: u64, mut records: Vec<Record>) {
-        let is_seated = self.is_seated();
+        let (is_seated, may_take) = (self.is_seated(), self.may_take(id));
         let offered = self.links.iter().map(|link| link.holds(id)).max().unwrap_or(0);
         let stream = self.streams.entry(id).or_default();
         // The answer may be that of a process which has been replaced since.
         let is_offered = |record: &Record| !stream.is_orphaned || record.number <= offered;
-        records.retain(|record| is_seated && is_offered(record) || record.number <= stream.saved);
+        records
+            .retain(|record| is_seated && is_offered(record) || record.number <= stream.saved.min(may_take));
         if stream.fetching.take_if(|(awaited, _)| *awaited == first).is_some() {
             if records.is_empty() {
                 stream.failed_fetches += 1;
@@ -245,10 +251,7 @@ impl Replica {
             self.note_change(id);
             if id == self.own.stream {
                 self.push_to(true, records);
-            } else if due.is_empty()
-                || !self.is_provisional
-                    && self.links.iter().any(|it| it.seated && it.session.is_provisional())
-            {
+            } else if due.is_empty() || self.secures_for_others() {
                 self.report_to_all_now();
             }
             self.settle(id, 0);
@@ -302,7 +305,7 @@ impl Replica {
         } else {
             held
         };
-        if self.is_seated() { held } else { held.min(self.streams[&id].saved) }
+        held.min(self.may_take(id))
     }
 
     fn may_fetch(&self, id: StreamId) -> bool {

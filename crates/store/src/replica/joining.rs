@@ -9,6 +9,7 @@ use super::link::Link;
 use super::{Output, Replica, needed};
 use crate::message::Incarnation;
 use crate::record::Mark;
+use crate::tally::Left;
 
 /// How long a node stays fenced before a peer that once knew it can call it back.
 const RETAKE: Duration = Duration::from_secs(2);
@@ -30,6 +31,8 @@ pub struct Standing {
     unconfirmed: Vec<Position>,
     /// It has as much as it can get until some full disk has room.
     held_up: bool,
+    /// The process before it had all that was counted on its behalf, and this disk still has that.
+    resumes: bool,
     serving: bool,
     ready: bool,
 }
@@ -45,6 +48,27 @@ impl Replica {
             Standing { serving: true, .. } => Health::Recovering,
             _ => Health::Starting,
         }
+    }
+
+    /// This one, if it has all that was ever counted on its behalf.
+    pub fn whole_incarnation(&self) -> Option<Incarnation> {
+        (self.standing.ready || self.standing.resumes).then(|| self.incarnations[self.me])
+    }
+
+    /// Takes the next incarnation. One that resumes comes right after the last, so that any other since then fences it.
+    pub(super) fn incarnate(&mut self, random: u64, left: Option<Left>) {
+        let known = self.incarnations[self.me];
+        let is_current = |left: &Left| {
+            !self.is_blank
+                && left.incarnation >= known
+                && left.held.iter().all(|last| self.held(last.stream) >= last.number)
+        };
+        let resumed = left.filter(is_current).and_then(|Left { incarnation: last, .. }| {
+            Some(Incarnation { random: last.random.checked_add(1 + (random >> 40))?, ..last })
+        });
+        self.standing.resumes = resumed.is_some();
+        self.incarnations[self.me] =
+            resumed.unwrap_or(Incarnation { generation: known.generation + 1, random });
     }
 
     /// Whether views may go by its frontier. Full disks stop no read, though it vouches for nothing while they hold it up.
@@ -127,7 +151,6 @@ impl Replica {
         if self.is_seated() {
             (self.is_assured, self.is_founded) = (true, true);
             self.end_blankness();
-            self.end_provisional();
         }
     }
 
@@ -141,7 +164,8 @@ impl Replica {
     /// Whether this copy lacks what was acknowledged before it started. One that is cut off goes by its disk.
     pub fn is_copy_behind(&self, now: Duration) -> bool {
         let in_reach = self.links.iter().filter(|link| link.seated && link.is_reachable(now)).count();
-        let lacks = !self.has_been_current() && (self.is_blank || in_reach >= self.majority);
+        let lacks =
+            !self.has_been_current() && (self.is_blank || self.is_dissolved || in_reach >= self.majority);
         !self.is_seated() && (lacks || self.awaits_catalog)
     }
 
@@ -241,7 +265,8 @@ impl Replica {
                 self.end_blankness();
             }
             if !self.awaits_catalog {
-                (self.standing.serving, self.standing.ready) = (true, self.standing.complete);
+                self.standing.serving = true;
+                self.standing.ready = self.standing.complete || self.standing.resumes;
             }
         }
         self.standing.held_up |= self.is_held_up() && !self.awaits_copies() && self.is_founded;

@@ -22,14 +22,15 @@ pub use crossing::Crossing;
 use joining::Standing;
 use link::Link;
 use ogv_core::{Cut, Group, NodeId, Position, StreamId};
-pub use vouching::AsOf;
 use vouching::Witness;
+pub use vouching::{AsOf, Holding};
 use writing::Own;
 
 use crate::Tuning;
 use crate::catalog::Kept;
 use crate::message::{Claim, Incarnation, Push, Report, Word};
 use crate::record::{Mark, Record, total_bytes};
+use crate::tally::Left;
 
 /// How often [`Input::Tick`] is due.
 pub const TICK: Duration = Duration::from_millis(50);
@@ -74,6 +75,8 @@ pub enum Input {
     },
     /// A catalog with [`Replica::incarnations`] in it has been synced, or the disk has refused it.
     Catalogued,
+    /// An admin has called the disk new.
+    Marked,
     /// The record at `at` fails its checksum.
     Damaged {
         stream: StreamId,
@@ -125,7 +128,7 @@ pub struct Call {
 }
 
 pub struct Replica {
-    /// Holders are numbered as in [`Group::holders`], so the seats come first.
+    /// Holders are numbered as in [`Group::places`], so the seats come first.
     me: usize,
     seats: usize,
     majority: usize,
@@ -141,6 +144,8 @@ pub struct Replica {
     /// A blank copy has had nothing, so it needs that of another holder too.
     is_assured: bool,
     is_retired: bool,
+    /// It has no seats any more, and the layout names all its packs.
+    is_dissolved: bool,
     is_new_disk: bool,
     /// See [`provisional`].
     is_provisional: bool,
@@ -187,14 +192,15 @@ pub struct Start<'a> {
     pub is_provisional: bool,
     pub incarnations: Vec<Incarnation>,
     pub streams: Vec<(StreamId, Kept)>,
+    pub left: Option<Left>,
     pub tuning: Tuning,
 }
 
 impl Replica {
     pub fn new(now: Duration, start: Start) -> Self {
-        let Start { group, stream, random, is_new_disk, is_provisional, incarnations, streams, tuning } =
+        let Start { group, stream, random, is_new_disk, is_provisional, incarnations, streams, left, tuning } =
             start;
-        let me = group.holders().position(|id| id == stream.writer()).expect("only a holder has a replica");
+        let me = group.places().position(|id| id == stream.writer()).expect("only a holder has a replica");
         let mut replica = Self {
             me,
             seats: group.seats.len(),
@@ -203,6 +209,7 @@ impl Replica {
             awaits_catalog: false,
             is_assured: group.copies.is_empty() || me >= group.seats.len() && !incarnations.is_empty(),
             is_retired: false,
+            is_dissolved: false,
             is_new_disk,
             is_provisional,
             is_founded: !incarnations.is_empty() || !streams.is_empty(),
@@ -228,27 +235,39 @@ impl Replica {
             now,
             outputs: Vec::new(),
         };
-        replica.set_group(group);
-        replica.incarnations[me] =
-            Incarnation { generation: replica.incarnations[me].generation + 1, random };
+        replica.set_holders(group);
         for (id, kept) in streams {
             replica.streams.insert(id, Stream::new(kept));
             replica.note_change(id);
             // A copy takes only saved packs, and its region may need them before it hears from a seat.
             replica.settle(id, if replica.is_seated() { 0 } else { kept.end.packs });
         }
+        replica.incarnate(random, left);
+        replica.set_group(group);
         replica
     }
 
     /// Takes in what a new layout has changed.
     pub fn set_group(&mut self, group: &Group) {
         self.is_retired = group.retired;
-        let known = if self.links.is_empty() { 0 } else { self.links.len() + 1 };
-        for (holder, node) in group.holders().enumerate().skip(known).filter(|(holder, _)| *holder != self.me)
-        {
-            self.links.push(Link::new(node, holder, holder < self.seats, self.now));
+        self.set_holders(group);
+        if let Some(packs) = group.dissolved.as_ref().filter(|_| !self.is_dissolved) {
+            self.note_dissolved(packs);
         }
-        self.incarnations.resize(self.links.len() + 1, Incarnation::default());
+    }
+
+    fn set_holders(&mut self, group: &Group) {
+        let holds = |node| group.holders().any(|it| it == node);
+        if !self.links.iter().all(|link| holds(link.node)) {
+            self.pay_what_is_owed();
+            self.links.retain(|link| holds(link.node));
+        }
+        for (holder, node) in group.places().enumerate() {
+            if holder != self.me && holds(node) && !self.knows(node) {
+                self.links.push(Link::new(node, holder, holder < self.seats, self.now));
+            }
+        }
+        self.incarnations.resize(group.places().count(), Incarnation::default());
     }
 
     pub fn set_losses(&mut self, firsts: Vec<Position>) {
@@ -270,10 +289,10 @@ impl Replica {
             Input::Fetched { stream, first, records } => self.fetched(stream, first, records),
             Input::Written { stream, synced } => self.written(stream, synced),
             Input::Catalogued => self.awaits_catalog = false,
+            Input::Marked => self.marked(),
             Input::Damaged { stream, at } => self.damaged(stream, at),
         }
         self.review_standing();
-        self.review_provisional();
         self.review_witnesses();
         self.is_assured = self.is_assured
             || self.is_closed
@@ -308,12 +327,17 @@ impl Replica {
         self.streams.iter().map(|(id, stream)| (*id, stream.kept()))
     }
 
+    pub fn bytes(&self) -> u64 {
+        self.streams.values().map(|stream| stream.end.bytes).sum()
+    }
+
     fn link_to(&self, node: NodeId) -> Option<usize> {
         self.links.iter().position(|link| link.node == node)
     }
 
     fn told(&mut self, from: NodeId, ticket: Ticket, report: &Report, push: Option<Push>) {
-        let link = self.link_to(from).expect("callers check that the sender is a holder");
+        // It may have been let go since the store looked.
+        let Some(link) = self.link_to(from) else { return };
         self.merge_incarnations(&report.incarnations);
         self.retake_place(link);
         let holder = self.links[link].holder;
@@ -332,7 +356,7 @@ impl Replica {
     }
 
     fn answered(&mut self, call: Call, report: Option<Report>, word: Word) {
-        let link = self.link_to(call.to).expect("links are never removed");
+        let Some(link) = self.link_to(call.to) else { return };
         self.links[link].call_ended(call, report.is_some(), self.now);
         if let Some(report) = report {
             let callee = report.incarnations.get(self.links[link].holder).copied().unwrap_or_default();
@@ -452,7 +476,7 @@ impl Replica {
         let saved = self.voted(id).max(hearsay);
         // A seat's slow disk holds up no view. A copy is all that its region has, so it syncs first.
         let from_memory = self.is_seated() && id != self.own.stream && !self.may_rest_on_provisional_seats();
-        let secured = self.secured(id);
+        let secured = if self.is_seated() { self.secured(id) } else { u64::MAX };
         let stream = self.streams.entry(id).or_default();
         let grew = saved > stream.saved;
         stream.saved = stream.saved.max(saved);
@@ -485,9 +509,5 @@ impl Replica {
 
 /// `last`, or the last pack of its stream that is not `given_up`.
 fn needed(given_up: &[Position], last: Position) -> Position {
-    let ends = given_up
-        .iter()
-        .filter(|first| first.stream == last.stream)
-        .map(|first| first.number.saturating_sub(1));
-    Position { number: ends.fold(last.number, u64::min), ..last }
+    last.short_of(given_up)
 }

@@ -1,8 +1,9 @@
 //! Disks that may be mount points, which the real volumes will hide again.
 //!
-//! A disk that began empty, and that no admin has called new, is *provisional*. Any other is *lasting*. One provisional seat
-//! is its group's one fault, so it counts as lasting once it is level. If most seats are provisional they may all be hidden
-//! at once. The group then goes on, but a pack enters no frontier, and so is not acknowledged, before a lasting disk has it.
+//! A disk that began empty is *provisional* until an admin marks it, and any other is *lasting*. Nothing else ends that, as
+//! nothing else tells a new disk from a mount point. A provisional holder copies, votes and serves. But a pack enters no
+//! frontier, and so is not acknowledged, before a lasting disk has it. A provisional copy does not even take it before then,
+//! so that it can go by its disk when it starts in a partition.
 
 use std::time::Duration;
 
@@ -11,14 +12,15 @@ use ogv_core::StreamId;
 use super::Replica;
 
 impl Replica {
-    pub fn is_provisional(&self) -> bool {
-        self.is_provisional
-    }
-
-    /// Whether this seat stays provisional until an admin says what the disks are.
+    /// Whether this is one of so many provisional seats that their group's writes hang on a minority, or on a copy.
     pub fn awaits_mark(&self) -> bool {
         let others = self.links.iter().filter(|link| link.seated && link.session.is_provisional());
-        self.is_seated() && self.is_provisional && !self.is_blank && 1 + others.count() >= self.majority
+        self.is_seated() && self.is_provisional && self.is_founded && 1 + others.count() >= self.majority
+    }
+
+    /// Whether some holder may learn only from this one's report that a pack is on a lasting disk.
+    pub(super) fn secures_for_others(&self) -> bool {
+        !self.is_provisional && self.links.iter().filter(|link| link.session.is_provisional()).count() > 1
     }
 
     /// A seat that has not been heard counts as provisional.
@@ -37,8 +39,19 @@ impl Replica {
         held.max(self.streams.get(&stream).map_or(0, |it| it.announced))
     }
 
+    /// How much of a stream this holder may put on its disk.
+    pub(super) fn may_take(&self, stream: StreamId) -> u64 {
+        let saved = self.streams.get(&stream).map_or(0, |it| it.saved);
+        if self.is_seated() { u64::MAX } else { saved.min(self.secured(stream)) }
+    }
+
+    /// A writer pushes only what it has synced.
+    pub(super) fn takes_pushes_of(&self, link: usize) -> bool {
+        self.is_seated() || !self.is_provisional || self.links[link].session.is_lasting
+    }
+
     /// Whether a new pack can get onto a lasting disk.
-    pub(super) fn can_secure(&self, now: Duration) -> bool {
+    pub fn can_secure(&self, now: Duration) -> bool {
         !self.is_provisional
             || self
                 .links
@@ -46,21 +59,18 @@ impl Replica {
                 .any(|it| it.session.is_lasting && it.is_reachable(now) && !it.session.is_full)
     }
 
-    pub(super) fn review_provisional(&mut self) {
-        if self.is_provisional && !self.is_blank && !self.may_rest_on_provisional_seats() {
-            self.end_provisional();
-        }
-    }
-
-    pub fn end_provisional(&mut self) {
-        if std::mem::take(&mut self.is_provisional) {
-            self.settle_unannounced();
-            self.report_to_all_now();
-            self.outputs.push(super::Output::Catalogue);
-        }
+    pub(super) fn marked(&mut self) {
+        (self.is_new_disk, self.is_provisional) = (true, false);
+        self.settle_unannounced();
+        self.report_to_all_now();
     }
 
     pub(super) fn settle_unannounced(&mut self) {
-        self.unannounced.clone().into_iter().for_each(|stream| self.settle(stream, 0));
+        for stream in self.unannounced.clone() {
+            self.settle(stream, 0);
+            if !self.is_seated() {
+                self.work_on(stream);
+            }
+        }
     }
 }

@@ -42,7 +42,7 @@ fn report(generation: u64, held: u64) -> Report {
 
 /// Node 0 of three, once the others have answered its greeting so.
 fn greeted(answer: Report) -> Replica {
-    let group = &Group { seats: (0..3).map(NodeId).collect(), copies: Vec::new(), retired: false };
+    let group = &Group { seats: (0..3).map(NodeId).collect(), ..Group::default() };
     let (incarnations, streams, tuning) = Default::default();
     let start = Start {
         group,
@@ -52,6 +52,7 @@ fn greeted(answer: Report) -> Replica {
         is_provisional: false,
         incarnations,
         streams,
+        left: None,
         tuning,
     };
     let mut replica = Replica::new(Duration::ZERO, start);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use ogv_core::{NodeId, Position, Result, StreamId, fail};
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::{Store, Trouble, count};
+use super::{State, Store, Trouble, count};
 use crate::log::{INLINE_BYTES, by_size};
 use crate::message::{self, Answer, Message, Report, Telling, Word};
 use crate::record::{Record, total_bytes};
@@ -25,8 +25,14 @@ impl Store {
     pub(super) fn step(&self, group: u16, input: Input) {
         let Some(store) = self.this.upgrade() else { return };
         let mut state = self.state.lock();
-        let replica = state.replicas.get_mut(&group).expect("replicas are never removed");
+        let State { replicas, tally, .. } = &mut *state;
+        // This node may have been let go.
+        let Some(replica) = replicas.get_mut(&group) else { return };
+        let written = if let Input::Written { stream, .. } = input { Some(stream) } else { None };
         let mut outputs = replica.step(self.started.elapsed(), input);
+        if let Some(tally) = tally.as_mut().filter(|_| replica.is_seated()) {
+            tally.follow(group, replica, written);
+        }
         let (mut grew, mut own_grew) = (false, false);
         let is_quick =
             |it: &mut Output| matches!(it, Output::Saved(_) | Output::Reply { .. } | Output::Witnessed);

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ogv_core::api::Health;
-use ogv_core::{Code, Cut, Error, Layout, NodeId, Outlive, Position, Result, StreamId, fail};
+use ogv_core::{Code, Cut, Error, Layout, NodeId, Position, Result, StreamId, fail};
 use ogv_disk::Disk;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
@@ -26,7 +26,8 @@ use crate::message::{self, Answer, Message, Report, Telling, Word};
 use crate::packing::{Packer, Unpacker};
 use crate::recent::Recent;
 use crate::record::total_bytes;
-use crate::replica::{AsOf, Crossing, Input, Replica, Start, Ticket};
+use crate::replica::{AsOf, Crossing, Holding, Input, Replica, Start, Ticket};
+use crate::tally::Tally;
 use crate::{Config, Peers, Tuning};
 
 /// How long a writer waits for its disk or for a majority.
@@ -37,9 +38,9 @@ const MAJORITY_ALARM: Duration = Duration::from_secs(15);
 const STALL_ALARM: Duration = Duration::from_secs(15);
 /// How long an alarm tells of a repair, so that someone sees it.
 const REPAIR_ALARM: Duration = Duration::from_secs(600);
-const UNMARKED: &str = "most seats of this replica group began on empty disks, which may be mount points, so each write waits for \
-    another holder. If their volumes are late, mount those and restart. If these disks are to stay, stop one seat at a time, \
-    run its `ogv node FOLDER [--data DIR]` once with `--new-disk`, and start it again";
+const UNMARKED: &str = "most seats of this replica group began on empty disks, which may be mount points, so each write needs \
+    a holder that did not. If their volumes are late, mount those and restart. If these disks are to stay, run each seat's \
+    `ogv node FOLDER [--data DIR]` once with `--new-disk`";
 const OPEN_LOGS: usize = 64;
 const DISK_READS_AT_ONCE: usize = 16;
 
@@ -81,6 +82,7 @@ struct State {
     random: u64,
     /// See [`Config::is_new_disk`].
     is_new_disk: bool,
+    tally: Option<Tally>,
     /// What is on the disk and belongs to no replica. `None` until the logs have been recovered.
     unclaimed: Option<Catalog>,
     /// By group.
@@ -147,6 +149,10 @@ impl State {
         self.writing.values().min().map_or(Duration::ZERO, Instant::elapsed)
     }
 
+    fn is_provisional(&self) -> bool {
+        !self.is_new_disk && self.unclaimed.as_ref().is_some_and(|it| it.began_empty)
+    }
+
     fn replica_of(&self, stream: StreamId) -> Option<(u16, &Replica)> {
         let group = self.layout.group_of(stream)? as u16;
         Some((group, self.replicas.get(&group)?))
@@ -158,6 +164,11 @@ impl State {
 
     fn kept(&self, stream: StreamId) -> Kept {
         self.replica_of(stream).and_then(|(_, replica)| replica.kept(stream)).unwrap_or_default()
+    }
+
+    /// What is on the disk of a stream that no replica has.
+    fn unclaimed(&self, stream: StreamId) -> Option<Kept> {
+        self.unclaimed.as_ref()?.streams.get(&stream).copied()
     }
 
     fn seat(&self) -> Result<(u16, &Replica)> {
@@ -178,7 +189,7 @@ impl Store {
     }
 
     pub fn start_tuned(config: Config, tuning: Tuning) -> Result<Arc<Store>> {
-        let Config { me, layout, disk, peers, seed, is_new_disk } = config;
+        let Config { me, layout, disk, memory, peers, seed, is_new_disk } = config;
         let catalog = Catalog::read(&*disk)?;
         let mut rng = StdRng::seed_from_u64(seed);
         let stream = StreamId::new(me, rng.r#gen());
@@ -187,6 +198,7 @@ impl Store {
             layout,
             random: rng.r#gen(),
             is_new_disk,
+            tally: memory.as_deref().map(Tally::open).transpose()?,
             unclaimed: None,
             replicas: BTreeMap::new(),
             frontier: Cut::default(),
@@ -277,22 +289,33 @@ impl Store {
         // No pack is being sealed as its group is retired.
         let _packer = self.packer.lock();
         let mut state = self.state.lock();
-        // An admin has just let these seats write with no other region, and so accepts that only their disks have the packs.
-        if self.has_been_current.load(Ordering::SeqCst) && layout.outlive() == Outlive::Machine {
-            let State { replicas, abroad: awaited, .. } = &mut *state;
-            for (_, replica) in
-                replicas.iter_mut().filter(|(group, _)| !awaited[usize::from(**group)].is_empty())
-            {
-                replica.end_provisional();
-            }
-        }
         (state.abroad, state.layout) = (layout.awaited_holders(), layout);
+        self.leave_groups(&mut state);
         self.join_groups(&mut state);
+    }
+
+    /// Forgets each group that has let this node go, as a restart would. Its logs stay on the disk.
+    fn leave_groups(&self, state: &mut State) {
+        let State { layout, replicas, frontier, alarms, unclaimed: Some(catalog), .. } = state else {
+            return;
+        };
+        let held = Vec::from_iter(layout.kept_by(self.stream.writer()));
+        for (group, replica) in replicas.extract_if(.., |group, _| !held.contains(&usize::from(*group))) {
+            let stays = |stream| layout.group_of(stream) != Some(group.into());
+            catalog.note(group, &replica);
+            *frontier = frontier.iter().filter(|last| stays(last.stream)).collect();
+            alarms.retain(|trouble, _| match *trouble {
+                Trouble::Write(stream) | Trouble::Damage(Position { stream, .. }) => stays(stream),
+                _ => true,
+            });
+        }
     }
 
     /// Gives each group that the layout has this node hold a replica, once the logs have been recovered.
     fn join_groups(&self, state: &mut State) {
-        let State { layout, replicas, random, is_new_disk, unclaimed: Some(catalog), .. } = state else {
+        let is_provisional = state.is_provisional();
+        let State { layout, replicas, random, is_new_disk, tally, unclaimed: Some(catalog), .. } = state
+        else {
             return;
         };
         let held =
@@ -309,9 +332,10 @@ impl Store {
                         stream: self.stream,
                         random: *random,
                         is_new_disk: *is_new_disk,
-                        is_provisional: !*is_new_disk && catalog.is_provisional(index),
+                        is_provisional,
                         incarnations: catalog.incarnations.remove(&index).unwrap_or_default(),
                         streams: catalog.streams.extract_if(.., in_group).collect(),
+                        left: tally.as_ref().and_then(Tally::left).filter(|it| it.group == index),
                         tuning: self.tuning,
                     };
                     let mut replica = Replica::new(self.started.elapsed(), start);
@@ -390,6 +414,19 @@ impl Store {
         self.state.lock().replicas.get(&group).is_some_and(Replica::is_closed)
     }
 
+    pub fn holding(&self, group: u16) -> Result<Holding> {
+        let state = self.state.lock();
+        match state.replicas.get(&group) {
+            Some(replica) => Ok(replica.holding(!state.is_provisional())),
+            None => fail!(Unavailable, "it is starting, or does not know of its copy yet"),
+        }
+    }
+
+    /// The bytes that it keeps of each group.
+    pub fn sizes(&self) -> Vec<(u16, u64)> {
+        self.state.lock().replicas.iter().map(|(&group, replica)| (group, replica.bytes())).collect()
+    }
+
     /// Whether another process has taken this node's place.
     pub fn is_replaced(&self) -> bool {
         self.is_replaced.load(Ordering::Relaxed)
@@ -443,7 +480,8 @@ impl Store {
         let sum = |of: fn(&Replica) -> u64| state.replicas.values().map(of).sum::<u64>() as f64;
         let total = |counter: &AtomicU64| counter.load(Ordering::Relaxed) as f64;
         vec![
-            ("store_bytes", sum(|replica| replica.all_kept().map(|(_, kept)| kept.end.bytes).sum())),
+            ("store_bytes", sum(Replica::bytes)),
+            ("store_disk_unmarked", f64::from(state.is_provisional())),
             ("store_streams", sum(|replica| replica.all_kept().count() as u64)),
             ("store_packs_unsaved", sum(|replica| replica.unsaved_packs() as u64)),
             ("store_packs_behind", sum(Replica::packs_behind)),
@@ -585,7 +623,7 @@ impl Store {
         }
     }
 
-    /// The packs that are saved and held here, if only in memory so far. It only grows.
+    /// The packs that are saved and held here, if only in memory so far. It only grows, until this node is let go.
     pub fn frontier(&self) -> Cut {
         self.state.lock().frontier.clone()
     }

@@ -4,15 +4,15 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use ogv_core::{Cut, Position, Result, StreamId, fail};
+use ogv_core::{Code, Cut, Error, Position, Result, StreamId, fail};
 use ogv_disk::blocking;
 use tokio::time::{sleep, timeout};
 
-use super::{OpenLog, Store, Trouble, count};
+use super::{OpenLog, Store, Trouble, UNMARKED, count};
 use crate::catalog::Catalog;
 use crate::log::Log;
 use crate::record::Mark;
-use crate::replica::{Input, TICK};
+use crate::replica::{Input, Replica, TICK};
 
 const RETRY: Duration = Duration::from_millis(500);
 /// A fenced node that is still called at its address takes its place back well within this.
@@ -91,16 +91,24 @@ async fn scrub(store: Weak<Store>) -> Option<()> {
     }
 }
 
+impl Catalog {
+    pub(super) fn note(&mut self, group: u16, replica: &Replica) {
+        self.streams.extend(replica.all_kept());
+        self.incarnations.insert(group, replica.incarnations().to_vec());
+        self.closed.extend(replica.closed_at().map(|cut| (group, cut.clone())));
+    }
+}
+
 impl Store {
     async fn recover(&self, catalog: &mut Catalog) -> Result<()> {
         for stream in Log::list(&*self.disk)? {
             catalog.streams.entry(stream).or_default();
         }
         let is_empty = catalog.streams.is_empty() && catalog.incarnations.values().all(Vec::is_empty);
-        if is_empty && !self.state.lock().is_new_disk {
-            catalog.began_empty.get_or_insert_default();
-            let (disk, noted) = (self.disk.clone(), catalog.clone());
-            blocking(move || noted.note_beginning(&*disk)).await?;
+        if is_empty && !catalog.began_empty && !self.state.lock().is_new_disk {
+            let disk = self.disk.clone();
+            blocking(move || Catalog::note_empty_beginning(&*disk)).await?;
+            catalog.began_empty = true;
         }
         for (&stream, kept) in &mut catalog.streams {
             let log = self.open(stream)?.log;
@@ -141,16 +149,33 @@ impl Store {
     }
 
     /// Fails while a seat of this node waits for an admin to say what its empty disk is.
-    pub fn check_founded(&self) -> Result<()> {
+    fn check_founded(&self) -> Result<()> {
         if self.state.lock().replicas.values().any(|it| it.lacks_founding()) {
             fail!(
                 Unavailable,
                 "no disk within reach has this node's replica group, and most of its seats' disks are not marked as new";
                 "mount the volumes and restart, or start the other holders. Only if the cluster is new or those disks are gone \
-                 for good, stop each seat, run its `ogv node FOLDER [--data DIR]` once with `--new-disk`, and start it again"
+                 for good, run each seat's `ogv node FOLDER [--data DIR]` once with `--new-disk`"
             );
         }
         Ok(())
+    }
+
+    /// What an admin must say of the disks, if a start waits for that.
+    pub fn awaited_mark(&self) -> Option<Error> {
+        let is_stuck = |it: &Replica| it.awaits_mark() && !it.can_secure(self.started.elapsed());
+        let is_stuck = self.state.lock().replicas.values().any(is_stuck);
+        self.check_founded().err().or_else(|| is_stuck.then(|| Error::new(Code::Unavailable, UNMARKED)))
+    }
+
+    /// Takes an admin's word, given while this store runs. See [`Config::is_new_disk`](crate::Config::is_new_disk).
+    pub fn note_new_disk(&self) {
+        let groups = {
+            let mut state = self.state.lock();
+            state.is_new_disk = true;
+            Vec::from_iter(state.replicas.keys().copied())
+        };
+        groups.into_iter().for_each(|group| self.step(group, Input::Marked));
     }
 
     fn saved_on_disk(&self) -> Cut {
@@ -170,14 +195,7 @@ impl Store {
     fn catalog(&self) -> Catalog {
         let state = self.state.lock();
         let mut catalog = state.unclaimed.clone().unwrap_or_default();
-        for (group, replica) in &state.replicas {
-            catalog.streams.extend(replica.all_kept());
-            catalog.incarnations.insert(*group, replica.incarnations().to_vec());
-            catalog.closed.extend(replica.closed_at().map(|cut| (*group, cut.clone())));
-            if let Some(lasting) = catalog.began_empty.as_mut().filter(|_| !replica.is_provisional()) {
-                lasting.insert(*group);
-            }
-        }
+        state.replicas.iter().for_each(|(&group, replica)| catalog.note(group, replica));
         catalog
     }
 

@@ -12,11 +12,12 @@ use tokio::time::{Instant, sleep};
 
 use crate::group::Group;
 
-async fn run(seed: u64) {
+/// On machines that `stay_up`, a disk is changed or put back beside the same memory, and the old process is gone.
+async fn run(seed: u64, stay_up: bool) {
     let mut rng = StdRng::seed_from_u64(seed);
     let (seats, copies) = [(3, 0), (3, 0), (3, 1), (2, 1)][rng.gen_range(0..4)];
     let nodes = seats + copies;
-    let mut group = Group::new(seed, seats, copies).await;
+    let mut group = Group::with_memories(seed, seats, copies, stay_up).await;
     group.set_stragglers([0.0, 0.02, 0.2][rng.gen_range(0..3)]);
     let (mut reported, mut replaced) = (Cut::default(), Vec::new());
     let (mut acknowledged, mut saved) = (Vec::new(), Vec::new());
@@ -43,7 +44,7 @@ async fn run(seed: u64) {
         match rng.gen_range(0..40) {
             0..3 if suspect.is_none_or(|suspect| suspect == node) => {
                 let disk = if rng.r#gen() { MemoryDisk::new(seed) } else { backups[at].after_power_loss() };
-                replaced.push(group.restart_on(node, disk));
+                replaced.extend(Some(group.restart_on(node, disk)).filter(|_| !stay_up));
                 suspect = Some(node);
                 if node < seats {
                     let before = reported.clone();
@@ -104,10 +105,11 @@ async fn run(seed: u64) {
 #[test]
 fn what_a_frontier_named_is_never_lost() {
     let seeds = std::env::var("OGV_TEST_SEEDS").map_or(300, |seeds| seeds.parse().unwrap());
-    (0..seeds).into_par_iter().for_each(|seed| {
+    (0..seeds).into_par_iter().flat_map(|seed| [(seed, false), (seed, true)]).for_each(|(seed, stay_up)| {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
-        let outcome =
-            std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| runtime.unwrap().block_on(run(seed))));
-        assert!(outcome.is_ok(), "seed {seed} failed");
+        let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+            runtime.unwrap().block_on(run(seed, stay_up))
+        }));
+        assert!(outcome.is_ok(), "seed {seed} failed, with stay_up {stay_up}");
     });
 }

@@ -88,19 +88,52 @@ async fn what_seats_on_mount_points_acknowledge_outlasts_the_mount() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_mark_makes_new_disks_last_and_one_new_disk_needs_none() {
+async fn disks_that_began_empty_in_turn_last_only_once_they_are_marked() {
     let mut group = Group::new(3, 3, 0).await;
     group.save(0, 3).await;
-    start_unmounted(&mut group, &[0, 1]).await;
-    group.not_called_new = vec![0];
-    group.restart_on(1, group.disks[1].after_power_loss());
-    group.settle().await;
-    for node in [2, 1, 0] {
+    for node in [0, 1] {
         start_unmounted(&mut group, &[node]).await;
-        group.settle().await;
+        group.save(node, 1).await;
     }
     drop(group.stop(2));
-    group.restart_on(0, group.disks[0].after_power_loss());
+    assert!(!takes_writes(&group).await);
+
+    group.store(1).note_new_disk();
     assert!(takes_writes(&group).await);
     group.save(0, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_unmarked_disk_leaves_its_group_able_to_lose_any_seat() {
+    for down in 0..3 {
+        let mut group = Group::new(4, 3, 0).await;
+        start_unmounted(&mut group, &[0]).await;
+        drop(group.stop(down));
+        for writer in (0..3).filter(|it| *it != down) {
+            group.save(writer, 2).await;
+            assert_eq!(group.store(writer).alarms(), [""; 0]);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unmarked_copy_that_starts_alone_has_what_a_lasting_disk_has_and_no_more() {
+    for late in [&[3][..], &[0, 3], &[0, 1, 3]] {
+        let mut group = Group::new(5, 3, 1).await;
+        group.save(0, 3).await;
+        group.settle().await;
+        start_unmounted(&mut group, late).await;
+        let secured = group.save(0, 3).await;
+        group.until("copied", |it| it.store(3).frontier().contains(secured)).await;
+        let under_way = group.append(0).await.unwrap();
+        drop(group.stop(2));
+        sleep(Duration::from_secs(10)).await;
+
+        [0, 1, 3].into_iter().for_each(|node| drop(group.stop(node)));
+        group.start(3);
+        sleep(Duration::from_secs(1)).await;
+        let frontier = group.store(3).frontier();
+        assert!(frontier.contains(secured), "{late:?}");
+        assert_eq!(frontier.contains(under_way), late.len() < 3, "{late:?}");
+    }
 }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, pending};
 use ogv_core::api::Health;
 use ogv_core::{ClusterId, Code, Cut, Error, Layout, NodeId, Placement, Position, Result};
-use ogv_disk::{DiskFaults, MemoryDisk};
+use ogv_disk::{Disk, DiskFaults, MemoryDisk};
 use ogv_store::{Config, Peers, Store, Tuning};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
@@ -18,6 +18,8 @@ use tokio::time::{Instant, sleep};
 pub struct Group {
     pub layout: Arc<Layout>,
     pub disks: Vec<MemoryDisk>,
+    /// If there are any, each node's machine stays up when its process stops.
+    pub memories: Vec<MemoryDisk>,
     stores: Vec<Option<Process>>,
     wires: Arc<Mutex<Wires>>,
     pub tuning: Tuning,
@@ -94,7 +96,7 @@ pub fn layout(seats: u16, copies: u16) -> Layout {
     let nodes = (0..seats + copies).map(|id| (format!("n{id}"), "r".into(), String::new()));
     let mut layout = Layout::plan(ClusterId(1), Bytes::new(), Placement::Global, nodes);
     let (copies, seats) = ((seats..seats + copies).map(NodeId).collect(), (0..seats).map(NodeId).collect());
-    layout.groups = vec![ogv_core::Group { seats, copies, retired: false }];
+    layout.groups = vec![ogv_core::Group { seats, copies, ..Default::default() }];
     layout
 }
 
@@ -122,6 +124,7 @@ impl Group {
         };
         Self {
             disks: layout.ids().map(|id| MemoryDisk::new(seed + u64::from(id.0))).collect(),
+            memories: Vec::new(),
             stores: layout.ids().map(|_| None).collect(),
             layout: Arc::new(layout),
             wires: Arc::new(Mutex::new(wires)),
@@ -132,7 +135,12 @@ impl Group {
     }
 
     pub async fn new(seed: u64, seats: u16, copies: u16) -> Self {
+        Self::with_memories(seed, seats, copies, false).await
+    }
+
+    pub async fn with_memories(seed: u64, seats: u16, copies: u16, has_them: bool) -> Self {
         let mut group = Self::stopped(seed, layout(seats, copies));
+        group.memories.extend((0..seats + copies).filter(|_| has_them).map(|_| MemoryDisk::new(0)));
         (0..seats + copies).for_each(|node| group.start(node));
         group.settle().await;
         group
@@ -146,6 +154,7 @@ impl Group {
             me: NodeId(node),
             layout: self.layout.clone(),
             disk: Arc::new(disk),
+            memory: self.memories.get(usize::from(node)).map(|it| Arc::new(it.clone()) as _),
             peers,
             seed,
             is_new_disk: !self.not_called_new.contains(&node),
@@ -166,6 +175,13 @@ impl Group {
         wires.listening.remove(&node);
         wires.silenced.insert(process.id);
         self.disks[usize::from(node)] = self.disks[usize::from(node)].after_power_loss();
+        if let Some(memory) = self.memories.get_mut(usize::from(node)) {
+            let old = std::mem::replace(memory, MemoryDisk::new(0));
+            old.list("")
+                .unwrap()
+                .iter()
+                .for_each(|it| memory.replace(it, &old.read(it).unwrap().unwrap()).unwrap());
+        }
         process
     }
 

@@ -6,5 +6,6 @@ mod formats;
 mod founding;
 mod group;
 mod replication;
+mod resuming;
 mod single;
 mod stalls;

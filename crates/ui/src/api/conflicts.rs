@@ -1,5 +1,6 @@
 //! The open conflicts in outline, and one with its sides.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use axum::Json;
@@ -35,6 +36,8 @@ pub async fn conflicts(Aimed(client): Aimed, Json(Scope { path, after }): Json<S
     page.conflicts
         .iter()
         .for_each(|conflict| files.entry(Path::of(&conflict.path)).or_default().push(conflict));
+    let mut files = Vec::from_iter(files);
+    files.sort_by_key(|(_, all)| Reverse(all.len()));
     let files = files.into_iter().map(|(path, all)| {
         let conflicts = all.iter().take(CONFLICTS_IN_FILE).map(|conflict| {
             let who =

@@ -11,6 +11,7 @@ mod history;
 mod names;
 mod operation;
 mod search;
+mod top;
 
 use std::sync::Arc;
 
@@ -72,6 +73,7 @@ pub fn router(client: Client) -> Router {
         .route("/tags", post(names::tags))
         .route("/authors", post(names::authors))
         .route("/activity", post(activity::activity))
+        .route("/top", post(top::top))
         .route("/history", post(history::history))
         .route("/operation", post(operation::operation))
         .route("/conflicts", post(conflicts::conflicts))

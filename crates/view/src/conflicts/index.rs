@@ -194,6 +194,11 @@ impl Index {
         self.open.get(&ix).map_or(0, |file| file.ids.len())
     }
 
+    /// The most conflicts that are open in one file, and that file.
+    pub fn most_open(&self) -> Option<(usize, FileIx)> {
+        self.open.iter().map(|(&ix, file)| (file.ids.len(), ix)).max()
+    }
+
     /// How many conflicts are open, counted once for each file.
     pub fn len(&self) -> usize {
         self.by_id.len()

@@ -36,6 +36,17 @@ pub struct Heard {
     pub missed: Option<Arc<Token>>,
 }
 
+/// One author's notices since a cut.
+#[derive(Default)]
+pub struct Own {
+    /// Oldest first.
+    pub notices: Vec<(Notice, Making)>,
+    /// The shards whose notices begin after the cut, as the view was opened or gained them later.
+    pub unborn: ShardSet,
+    /// Those in which one of this author's has had to make room.
+    pub dropped: ShardSet,
+}
+
 /// How a notice came about.
 #[derive(PartialEq)]
 pub struct Making {
@@ -88,8 +99,12 @@ pub struct Notices {
     pub most: usize,
     /// The number of the first that is kept.
     first: u64,
-    /// Every notice after this is kept.
-    forgotten: Moment,
+    /// By shard: all that has happened after this has had its notices.
+    begun: Vec<Moment>,
+    /// When the last notice was made that has had to make room.
+    dropped: Option<Moment>,
+    /// The same for each grant, by shard. A watcher with no news has an old cut, and has yet missed nothing.
+    dropped_for: FxHashMap<OpId, Vec<(Shard, Tick)>>,
     /// The number of the last notice of each [`thread`].
     lasts: FxHashMap<u64, u64>,
     /// The numbers of each grant's notices, ascending. Thousands of watchers may ask for their own at once.
@@ -103,9 +118,10 @@ fn thread(author: OpId, file: FileId) -> u64 {
 
 impl Notices {
     pub fn new(bytes: u64, now: Snapshot) -> Self {
-        let (kept, lasts, most) =
-            (VecDeque::new(), FxHashMap::default(), (bytes as usize / size_of::<Kept>()).max(256));
-        Self { kept, most, first: 0, forgotten: Moment::of(&now), lasts, addressed: FxHashMap::default() }
+        let (kept, lasts, addressed, dropped, dropped_for) = Default::default();
+        let (most, begun) =
+            ((bytes as usize / size_of::<Kept>()).max(256), vec![Moment::of(&now); Shard::COUNT]);
+        Self { kept, most, first: 0, begun, dropped, dropped_for, lasts, addressed }
     }
 
     pub fn next(&self) -> u64 {
@@ -113,23 +129,8 @@ impl Notices {
     }
 
     pub fn push(&mut self, notice: Notice, after: Tick, at: &Snapshot) {
-        if self.kept.len() == self.most
-            && let Some(Kept { notice, made, .. }) = self.kept.pop_front()
-        {
-            self.forgotten.raise(&made);
-            let oldest = thread(notice.edit.author, notice.file);
-            if self.lasts.get(&oldest) == Some(&self.first) {
-                self.lasts.remove(&oldest);
-            }
-            for grant in notice.addressees() {
-                if let Entry::Occupied(mut numbers) = self.addressed.entry(grant) {
-                    numbers.get_mut().pop_front();
-                    if numbers.get().is_empty() {
-                        numbers.remove();
-                    }
-                }
-            }
-            self.first += 1;
+        if self.kept.len() == self.most {
+            self.drop_oldest();
         }
         let number = self.next();
         notice.addressees().for_each(|grant| self.addressed.entry(grant).or_default().push_back(number));
@@ -139,9 +140,31 @@ impl Notices {
         self.kept.push_back(Kept { notice, made, after, previous, homes: OnceCell::new() });
     }
 
-    /// Notes that something which has happened by `now` may have no notice.
-    pub fn miss(&mut self, now: &Snapshot) {
-        self.forgotten.raise(&Moment::of(now));
+    fn drop_oldest(&mut self) {
+        let Some(Kept { notice, made, .. }) = self.kept.pop_front() else { return };
+        let (oldest, shard) = (thread(notice.edit.author, notice.file), Shard::of_file(notice.file));
+        if self.lasts.get(&oldest) == Some(&self.first) {
+            self.lasts.remove(&oldest);
+        }
+        for grant in notice.addressees() {
+            if let Entry::Occupied(mut numbers) = self.addressed.entry(grant) {
+                numbers.get_mut().pop_front();
+                if numbers.get().is_empty() {
+                    numbers.remove();
+                }
+            }
+            let dropped = self.dropped_for.entry(grant).or_default();
+            match dropped.iter_mut().find(|it| it.0 == shard) {
+                Some((_, tick)) => *tick = made.0,
+                None => dropped.push((shard, made.0)),
+            }
+        }
+        (self.first, self.dropped) = (self.first + 1, Some(made));
+    }
+
+    /// Notes that something which has happened in `shards` by `now` may have no notice.
+    pub fn miss(&mut self, shards: impl IntoIterator<Item = Shard>, now: &Snapshot) {
+        shards.into_iter().for_each(|shard| self.begun[usize::from(shard.0)].raise(&Moment::of(now)));
     }
 
     fn get(&self, number: u64) -> Option<&Kept> {
@@ -189,46 +212,49 @@ impl Notices {
             }
             known.get().into_iter().flatten().flatten().any(|&home| homes.contains(home))
         };
-        self.those(from, |it| {
+        let (start, missed) = self.start(from, shards);
+        let next = self.next().min(start + NOTICES_PER_ANSWER);
+        let is_wanted = |it: &&Kept| {
             shards.contains(Shard::of_file(it.notice.file)) && (homes == ShardSet::ALL || is_at_home(it))
-        })
+        };
+        let notices = told((start..next).filter_map(|number| self.get(number)).filter(is_wanted));
+        Heard { notices, next, is_all: next == self.next(), missed }
     }
 
-    /// Those of the files in `shards` that are meant for `grants`. It looks at no others.
-    pub fn for_grants(&self, from: From, shards: ShardSet, grants: &[OpId]) -> Heard {
-        let (start, missed) = self.start(from);
+    /// The first `most` that are meant for `grants`, in those of `shards` of which all are kept. It looks at no others.
+    pub fn for_grants(&self, since: &Snapshot, shards: ShardSet, grants: &[OpId], most: usize) -> Own {
+        let unborn = shards.iter().filter(|it| self.begun[usize::from(it.0)].0 > since.lower).collect();
+        let dropped = grants.iter().filter_map(|grant| self.dropped_for.get(grant)).flatten();
+        let dropped =
+            dropped.filter(|it| it.1 > since.lower && shards.contains(it.0)).map(|it| it.0).collect();
+        let (start, whole) = (self.first_beyond(since), shards.without(&unborn).without(&dropped));
         let each = grants.iter().filter_map(|grant| self.addressed.get(grant));
         let own = each.flat_map(|all| all.range(all.partition_point(|&it| it < start)..));
-        let mut numbers = BTreeSet::from_iter(own.copied()).into_iter();
-        let found = numbers.by_ref().take(NOTICES_PER_ANSWER as usize).filter_map(|number| self.get(number));
-        let notices = told(found.filter(|it| shards.contains(Shard::of_file(it.notice.file))));
-        let next = numbers.next().unwrap_or(self.next());
-        Heard { notices, next, is_all: next == self.next(), missed }
+        let found = BTreeSet::from_iter(own.copied()).into_iter().filter_map(|number| self.get(number));
+        let notices = told(found.filter(|it| whole.contains(Shard::of_file(it.notice.file))).take(most));
+        Own { notices, unborn, dropped }
     }
 
-    fn those(&self, from: From, is_wanted: impl Fn(&Kept) -> bool) -> Heard {
-        let (start, missed) = self.start(from);
-        let next = self.next().min(start + NOTICES_PER_ANSWER);
-        let notices = told((start..next).filter_map(|number| self.get(number)).filter(|it| is_wanted(it)));
-        Heard { notices, next, is_all: next == self.next(), missed }
+    fn first_beyond(&self, cut: &Snapshot) -> u64 {
+        self.first + self.kept.partition_point(|kept| kept.made.0 <= cut.lower) as u64
     }
 
     /// The number to begin with, and [`Heard::missed`].
-    fn start(&self, from: From) -> (u64, Option<Arc<Token>>) {
+    fn start(&self, from: From, shards: ShardSet) -> (u64, Option<Arc<Token>>) {
+        let forgotten = || {
+            let begun = shards.iter().map(|it| &self.begun[usize::from(it.0)]);
+            begun.chain(&self.dropped).max_by_key(|it| it.0)
+        };
         let (start, is_complete) = match from {
             From::Number(number) => (number.clamp(self.first, self.next()), number >= self.first),
-            From::Beyond(snapshot) => {
-                let seen = self.kept.partition_point(|kept| kept.made.0 <= snapshot.lower);
-                (self.first + seen as u64, snapshot.lower >= self.forgotten.0)
-            }
+            From::Beyond(cut) => (self.first_beyond(cut), forgotten().is_none_or(|it| it.0 <= cut.lower)),
             From::Lately => (self.next().saturating_sub(NOTICES_PER_ANSWER).max(self.first), false),
         };
-        let missed = (!is_complete).then(|| {
-            let mut missed = self.forgotten.clone();
-            start.checked_sub(1).and_then(|last| self.get(last)).inspect(|last| missed.raise(&last.made));
-            missed.1
-        });
-        (start, missed)
+        if is_complete {
+            return (start, None);
+        }
+        let last = start.checked_sub(1).and_then(|last| self.get(last)).map(|it| &it.made);
+        (start, last.into_iter().chain(forgotten()).max_by_key(|it| it.0).map(|it| it.1.clone()))
     }
 }
 

@@ -15,6 +15,9 @@ pub const PATCHES_PER_VERSION: u32 = 32;
 const SPACED_MS: u64 = 30_000;
 /// They stay for that long too. Those of a crowded file stay longer, as its conflicts wait longer for their decisions.
 const CROWDED_MS: u64 = 120_000;
+/// While the cache is nearly full, those of all but the heaviest tracks stay only so long. Else the versions of a busy
+/// directory's files would push each other's tracks out, which cost far more to make again.
+const TIGHT_MS: u64 = 8000;
 /// Past so many, they are thinned out.
 const MOST_SPACED: usize = 128;
 /// A heavy track's past takes long to replay. So both bounds are raised once for each so many of its bytes, up to so often.
@@ -37,6 +40,15 @@ const UNSHARED_PER_PATCH: usize = 1 << 10;
 /// What a track takes beside a copy that has gained a few patches.
 fn unshared_weight(Reduced { track, .. }: &Reduced) -> usize {
     size_of::<Reduced>() + track.copy_weight() + track.weight().min(UNSHARED_BYTES)
+}
+
+/// What one file's versions may take.
+#[derive(Clone, Copy)]
+pub struct Room {
+    /// For each kind.
+    pub bytes: usize,
+    /// Whether the cache is nearly full.
+    pub is_tight: bool,
 }
 
 pub struct Recent {
@@ -131,10 +143,14 @@ impl Versions {
     }
 
     /// Those that are spaced out take about `room` bytes at most, and what is outdated in them as many.
-    pub fn keep(&mut self, now: Arc<Reduced>, room: usize) {
+    pub fn keep(&mut self, now: Arc<Reduced>, Room { bytes: room, is_tight }: Room) {
         self.each_weight = unshared_weight(&now) + MOST_UNSHARED.min(now.track.weight() / UNSHARED);
         let reach = (now.track.weight() / BYTES_PER_REACH).clamp(1, MOST_REACH);
-        let ms = if self.recent.is_empty() { SPACED_MS } else { CROWDED_MS * reach as u64 };
+        let ms = match self.recent.is_empty() {
+            _ if is_tight && reach == 1 => TIGHT_MS,
+            true => SPACED_MS,
+            false => CROWDED_MS * reach as u64,
+        };
         self.spaced.retain(|version| is_within(&version.reduced, &now, ms));
         self.trim_recent(&now, room);
         self.rewound.lock().retain(|it| now.track.latest().saturating_sub(it.read) < RECENT_MS);
@@ -145,7 +161,7 @@ impl Versions {
         let patches = self.spaced.last().map_or(0, |it| it.patches) + self.patches_since_last(&now) as usize;
         // A file that took long to get here has too few patches to take back for a version to be of use.
         let (latest, last) = (now.track.latest(), self.last.replace((now.progress, now.track.latest())));
-        let is_busy = last.is_some_and(|(_, then)| latest.saturating_sub(then) < SPACED_MS);
+        let is_busy = last.is_some_and(|(_, then)| latest.saturating_sub(then) < ms.min(SPACED_MS));
         self.spaced.extend(is_busy.then_some(Spaced { reduced: now, patches }));
         let by_head = self.spaced.chunk_by(|a, b| a.reduced.progress.head == b.reduced.progress.head).rev();
         let (mut kept, mut outdated, mut room) = (0, 0, room);
@@ -169,14 +185,18 @@ impl Versions {
         self.outdated = outdated;
     }
 
-    /// `image` is as far as `now`, and the next link has the tick `next`. These take about `room` bytes at most.
-    pub fn keep_recent(&mut self, now: Arc<Reduced>, image: &Image, next: Tick, room: usize) {
+    /// `image` is as far as `now`, and the next link has the tick `next`.
+    pub fn keep_recent(&mut self, now: Arc<Reduced>, image: &Image, next: Tick, room: Room) {
+        // A file that is too slow for other versions has only a few patches to take back.
+        if room.is_tight && self.spaced.is_empty() {
+            return self.trim_recent(&now, 0);
+        }
         let earlier = self.recent.back().and_then(|it| it.still.as_ref());
         let still = image.still(earlier);
         let weight = unshared_weight(&now) + still.as_ref().map_or(0, |it| it.weight_beside(earlier));
         self.recent_weight += weight;
         self.recent.push_back(Arc::new(Recent { reduced: now.clone(), still, weight, next }));
-        self.trim_recent(&now, room);
+        self.trim_recent(&now, room.bytes);
     }
 
     fn trim_recent(&mut self, now: &Reduced, room: usize) {

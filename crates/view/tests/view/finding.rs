@@ -55,8 +55,15 @@ fn cost_of_finding(others: usize) -> f64 {
     scene.view.materialise(ALL).unwrap();
 
     let filter = ConflictFilter { ids: Some(id..=id), pending_before: u64::MAX, ..Default::default() };
-    let listing =
-        Listing { filter, shards: ShardSet::ALL, after: None, limit: 2, is_exact: true, is_live: false };
+    let listing = Listing {
+        filter,
+        shards: ShardSet::ALL,
+        after: None,
+        last: None,
+        limit: 2,
+        is_exact: true,
+        is_live: false,
+    };
     let find = |listing: &Listing| {
         let found = scene.view.conflicts(listing, &then).unwrap().items;
         Vec::from_iter(found.iter().map(|it| (it.id, it.files[0].file)))

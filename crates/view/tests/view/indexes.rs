@@ -123,7 +123,7 @@ fn listed_whole(
     let shards = ShardSet::from_iter(view.shards().iter().filter(|&shard| sought.contains(shard)));
     loop {
         let (filter, after) = (filter.clone(), found.last().map(|it| it.id));
-        let listing = ogv_view::Listing { filter, shards, after, limit, is_exact, is_live };
+        let listing = ogv_view::Listing { filter, shards, after, last: None, limit, is_exact, is_live };
         let page = view.conflicts(&listing, &snapshot).unwrap();
         for conflict in ogv_core::api::ListedConflict::decode_all(&page.items).unwrap() {
             assert!(
@@ -462,33 +462,52 @@ fn an_author_who_follows_the_notices_knows_which_of_their_edits_are_open() {
 }
 
 #[test]
-fn an_authors_notices_are_its_share_of_all_that_are_kept() {
-    let (mut found, mut forgot) = (0, false);
+fn a_view_that_lacks_room_has_all_of_an_authors_notices_in_the_shards_where_it_has_dropped_none() {
+    let (mut found, mut lacked, mut outlasted) = (0, false, false);
     for seed in 0..seeds(8) {
         let random = &mut StdRng::seed_from_u64(seed);
         let world = World::new(random, 400);
-        let config = ogv_view::Config {
-            cache_bytes: 1 << 20,
-            shards: ogv_core::ShardSet::ALL,
-            ..crate::config(&world, 0)
-        };
-        let view = View::open(Arc::new(MemoryDisk::new(seed)), "view", config).unwrap();
+        let [small, large] = [1 << 20, 1 << 30].map(|cache_bytes| {
+            let config = ogv_view::Config { cache_bytes, shards: ShardSet::ALL, ..crate::config(&world, 0) };
+            View::open(Arc::new(MemoryDisk::new(seed)), "view", config).unwrap()
+        });
+        let mut cuts = vec![small.now().unwrap()];
         for count in 1..=world.packs.len() {
-            feed(&view, &world, count);
-            view.materialise(ALL).unwrap();
-            let shards = ogv_core::Shard::all().filter(|_| random.gen_bool(0.8)).collect();
-            let from = From::Number(random.gen_range(0..2 * count as u64));
-            let author = AUTHORS[random.gen_range(0..AUTHORS.len())];
-            let grants = view.catalog().of_same_key(author).unwrap();
-            let mut all = view.notices(from, shards, ogv_core::ShardSet::ALL);
+            for view in [&small, &large] {
+                feed(view, &world, count);
+                view.materialise(ALL).unwrap();
+            }
+            cuts.push(small.now().unwrap());
+            let shards = Shard::all().filter(|_| random.gen_bool(0.8)).collect();
+            let (since, author) = (cuts.choose(random).unwrap(), *AUTHORS.choose(random).unwrap());
+            let grants = small.catalog().of_same_key(author).unwrap();
+            let mut all = large.notices(From::Beyond(since), shards, ShardSet::ALL);
+            assert!(all.is_all && all.missed.is_none());
             all.notices.retain(|(it, _)| it.addressees().any(|grant| grants.contains(&grant)));
-            let own = view.notices_for(from, shards, author).unwrap();
+            let own = small.notices_for(since, shards, author, usize::MAX).unwrap();
+            let theirs = ShardSet::from_iter(all.notices.iter().map(|it| Shard::of_file(it.0.file)));
+            assert!(theirs.covers(&own.dropped) && own.unborn == ShardSet::default());
+            all.notices.retain(|it| !own.dropped.contains(Shard::of_file(it.0.file)));
             assert!(own.notices == all.notices, "seed {seed}, after {count} packs");
-            assert_eq!((&own.missed, own.next, own.is_all), (&all.missed, all.next, all.is_all));
-            (found, forgot) = (found + own.notices.len(), forgot || own.missed.is_some());
+            let has_forgotten = small.notices(From::Beyond(since), shards, ShardSet::ALL).missed.is_some();
+            outlasted |= has_forgotten && !own.notices.is_empty();
+            (found, lacked) = (found + own.notices.len(), lacked || own.dropped != ShardSet::default());
         }
     }
-    assert!(found > 100 && forgot, "{found}, {forgot}");
+    assert!(found > 100 && lacked && outlasted, "{found}, {lacked}, {outlasted}");
+}
+
+#[tokio::test]
+async fn a_view_that_is_opened_again_makes_no_notices_of_its_old_conflicts() {
+    let (world, disk) = (World::new(&mut StdRng::seed_from_u64(0), 140), MemoryDisk::new(0));
+    let view = open(&disk, &world, 0).unwrap();
+    let start = view.now().unwrap();
+    (1..=world.packs.len()).for_each(|count| feed(&view, &world, count));
+    assert!(view.materialise(ALL).unwrap());
+    view.commit().await.unwrap();
+    let view = open(&disk.after_power_loss(), &world, 0).unwrap();
+    assert!(view.unmaterialised() > 0 && !view.materialise(ALL).unwrap());
+    assert!(view.notices(From::Beyond(&start), view.shards(), ShardSet::ALL).missed.is_some());
 }
 
 /// The edits of an author that wait in the model, if wanted also where a claim is pending.

@@ -2,6 +2,7 @@ mod text;
 
 use std::io::Write;
 use std::path::PathBuf;
+use std::pin::pin;
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -12,10 +13,14 @@ use serde_json::{Value, json};
 
 use crate::context::Context;
 use crate::describe::Who;
+use crate::failure::WithinObject;
 use crate::landed::deciding;
 use crate::options::{BranchArgs, ReadArgs};
 use crate::output::hint;
 use crate::session::hint_if_absent;
+
+/// So many conflicts are put in the order of their paths at a time, so that the first show before all are listed.
+const PAGE: usize = 200;
 
 /// Show the open conflicts, with the base and each side
 #[derive(clap::Args)]
@@ -42,39 +47,55 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let scope = cx.scope(args.path.as_deref())?;
     let client = &args.cut.aim(args.on.aim(cx.connect().await?, cx)?).await?.snapshot().await?;
     let me = client.signer().author;
-    let mut listed: Vec<Conflict> = match &args.id {
-        Some(id) => vec![client.conflict(id).await?],
-        None => {
-            client
-                .list_conflicts(Listing { scope: scope.clone(), author: args.mine.then_some(me) })
-                .try_collect()
-                .await?
-        }
+    let listed = match &args.id {
+        Some(id) => stream::iter([client.conflict(id).await]).boxed(),
+        None => client.list_conflicts(Listing { scope: scope.clone(), author: args.mine.then_some(me) }),
     };
-    listed.sort_by(|a, b| a.path.cmp(&b.path));
-    let mut reports = stream::iter(&listed).map(|outline| client.sides(&outline.seen)).buffered(16);
-    let (mut out, mut described, mut shown, mut advice) = (cx.paged(), Vec::new(), Vec::new(), None);
-    while let Some(conflict) = reports.try_next().await? {
-        advice.get_or_insert_with(|| deciding(&conflict));
-        shown.push(Seen::at(conflict.id, client.token()).with_sight(Sight::Sides));
-        if cx.json {
-            described.push(as_json(&conflict));
-        } else {
-            text::write(&mut out, &conflict, client.own_in(&conflict).await?, args.full)?;
+    let pages = listed.try_chunks(PAGE).map_err(|it| it.1).map_ok(|mut page| {
+        page.sort_by(|a, b| a.path.cmp(&b.path));
+        stream::iter(page).map(Ok)
+    });
+    let sides = async |outline: Conflict| client.sides(&outline.seen).await;
+    let mut reports = pin!(pages.try_flatten().map_ok(sides).try_buffered(16));
+    let (mut out, mut shown, mut advice) = (cx.paged(), Vec::new(), None);
+    let printing = async {
+        while let Some(conflict) = reports.try_next().await? {
+            if advice.is_none() {
+                advice = Some(deciding(&conflict, !cx.json && client.would_merge(&conflict).await));
+            }
+            if cx.json {
+                let start = if shown.is_empty() { r#"{"conflicts":["# } else { "," };
+                write!(out, "{start}{}", as_json(&conflict))?;
+            } else {
+                text::write(&mut out, &conflict, client.own_in(&conflict).await?, args.full)?;
+            }
+            shown.push(Seen::at(conflict.id, client.token()).with_sight(Sight::Sides));
+            // The first screen does not wait for a full buffer.
+            if shown.len().is_power_of_two() {
+                out.flush()?;
+            }
         }
-    }
+        anyhow::Ok(())
+    };
+    let printed = printing.await;
     cx.sightings(client)?.note(&shown);
-    if cx.json {
-        out.json(&json!({"conflicts": described, "token": client.token().to_string()}))?;
-    } else if advice.is_none() {
-        writeln!(out, "No open conflicts")?;
+    let token = json!(client.token().to_string());
+    match (printed, cx.json, shown.is_empty()) {
+        (Ok(()), true, true) => out.json(&json!({"conflicts": [], "token": token}))?,
+        (Ok(()), true, false) => writeln!(out, r#"],"token":{token}}}"#)?,
+        (Ok(()), false, true) => writeln!(out, "No open conflicts")?,
+        (Err(failure), true, false) => {
+            write!(out, "]")?;
+            return Err(WithinObject(failure).into());
+        }
+        (printed, ..) => printed?,
     }
     out.finish()?;
     match advice {
         Some(_) if cx.json => {}
-        Some(command) => {
-            hint(format!("run `{command}`; it takes --keep OP, --all, --drop, --file FILE or --tool CMD"))
-        }
+        Some(command) => hint(format!(
+            "run `{command}`; it takes --keep OP, --all, --merge, --drop, --file FILE or --tool CMD"
+        )),
         None => hint_if_absent(client, &scope).await?,
     }
     Ok(())

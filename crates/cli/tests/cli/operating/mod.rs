@@ -4,6 +4,7 @@ mod backups;
 mod changes;
 mod delivery;
 mod faults;
+mod fleet;
 mod keys;
 mod load;
 mod processes;

@@ -7,6 +7,8 @@
 //! pending claim, and a held change with a list entry and a new file in a directory that has since been moved.
 //! The fifth was written by 0.4.0. It has a protected path, a release line, and an open, a merged and a closed branch, with
 //! tags of each. Its `tags.json` has the files that 0.4.0 gave for every tag, and its working copy is on the open branch.
+//! The sixth was written by 0.5.0. Beside the like of those, it has each kind of decision, an open conflict, a queue's merge,
+//! a Git repository that it imported, and a live mirror.
 //! Their keys and certificates were made for them, and guard nothing.
 
 use std::collections::BTreeMap;
@@ -128,12 +130,21 @@ fn what_release_0_3_left_pending_and_held_can_be_kept() {
 
 #[test]
 fn tags_of_release_0_4_keep_their_trees_also_in_a_restored_backup() {
-    let (_dir, _node, ogv) = open("0.4");
+    tags_keep_their_trees("0.4", 13);
+}
+
+#[test]
+fn tags_of_release_0_5_keep_their_trees_also_in_a_restored_backup() {
+    tags_keep_their_trees("0.5", 8);
+}
+
+fn tags_keep_their_trees(release: &str, tags: usize) {
+    let (_dir, _node, ogv) = open(release);
     let trees: BTreeMap<String, BTreeMap<String, String>> =
         serde_json::from_str(&ogv.read("tags.json")).unwrap();
     let bundle = ogv.dir.join("backup.bundle");
     let restored = Cluster::of(&ogv, &["--nodes", "1", "--restore", bundle.to_str().unwrap()]);
-    assert_eq!(trees.len(), 13);
+    assert_eq!(trees.len(), tags);
     for ogv in [&ogv, &restored.ogv] {
         for (tag, tree) in &trees {
             let read = |path: &str| (path.to_owned(), ogv.ok(&["cat", path, "--at", tag]));
@@ -159,6 +170,31 @@ fn a_branch_of_release_0_4_can_be_merged_and_its_rule_binds() {
     work.ok(&["switch", "main"]);
     work.write("safe/gate", "forced\n");
     assert_eq!(work.error(&["land", "-m", "Get round the rule"])["code"], "forbidden");
+}
+
+#[test]
+fn the_work_the_import_the_mirror_and_the_backup_of_release_0_5_go_on() {
+    let (_dir, _node, ogv) = open("0.5");
+    let conflict = ogv.json(&["conflicts", "settings"])["conflicts"][0]["id"].take();
+    ogv.ok(&["decide", conflict.as_str().unwrap(), "--keep", "bot"]);
+    let work = ogv.cd("work");
+    work.ok(&["land", "-m", "Add a file"]);
+    work.ok(&["submit", "topic"]);
+    assert_eq!(
+        ["settings", "lib/three", "local"].map(|path| ogv.ok(&["cat", path])),
+        ["retries = 5\n\ntimeout = 10\n", "three\n", "local\n"]
+    );
+
+    let git = |args: &[&str]| Command::new("git").args(args).current_dir(&ogv.dir).output().unwrap().stdout;
+    assert_eq!(ogv.json(&["git", "import", "shop"])["commits"], 0);
+    let tip = git(&["-C", "live.git", "rev-parse", "ogv"]);
+    ogv.ok(&["git", "export", "live.git"]);
+    assert_eq!(git(&["-C", "live.git", "rev-parse", "ogv^"]), tip);
+    assert_eq!(git(&["-C", "live.git", "show", "ogv:local"]), b"local\n");
+
+    ogv.ok(&["bundle", "export", "new.bundle", "--base", "backup.bundle"]);
+    let replayed = ogv.json(&["replay", "backup.bundle", "new.bundle"]);
+    assert_eq!(without_token(replayed), without_token(ogv.json(&["digest"])));
 }
 
 #[test]

@@ -91,6 +91,8 @@ pub struct Subscription {
     /// [That of the author's key](Shard::of_key). Any node can answer, but the one with its mailbox does at the least cost.
     pub home: Shard,
     pub cursor: NoticeCursor,
+    /// The cursor's first `since`, once that has moved on. What has happened after this may be told again.
+    pub began: Option<Token>,
     /// As an outline has all of a change's files, an author may then be told of only one of them.
     pub wants_outlines: bool,
     /// The subscriber lands the author's changes itself, and so has outlined those that were held. Their outlines then

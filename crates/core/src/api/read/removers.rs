@@ -12,9 +12,11 @@ pub const UNDER_WAY_MS: u64 = 1000;
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Removals {
     pub file: FileId,
+    /// The held edit, as its author made it.
+    pub held: EditId,
     /// Edits that the author had seen. The search starts [`UNDER_WAY_MS`] before the last of them.
     pub read: Vec<EditId>,
-    /// The held edit's stamp. Its author cannot have read a line that was written later.
+    /// Its stamp. Its author cannot have read a line that was both written and saved later.
     pub signed: u64,
     /// Their lines do not count. One that has been removed and brought back has not moved.
     pub writers: Vec<EditId>,
@@ -31,8 +33,11 @@ pub enum Remover {
     Any,
     /// Of those, one that has put nothing in its place, or that is by one of the authors.
     Telling,
-    /// A change to several files, whoever wrote the line.
+    /// A change to several files, or one that has put nothing in its place, whoever wrote the line.
     Wide,
+    /// Instead: an edit of any fate whose line stands, by the held edit's author and shortly before that.
+    /// With `is_bare`, it has put nothing in its place. A question has only texts of this kind, or none.
+    Own { is_bare: bool },
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

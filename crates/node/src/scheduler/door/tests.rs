@@ -244,9 +244,9 @@ async fn a_flood_of_writes_leaves_its_own_sponsors_readers_a_share() {
 #[tokio::test(start_paused = true)]
 async fn late_landings_are_an_overload_sooner_if_the_node_is_busy() {
     for (late, threads, cores, is_overloaded) in [
-        (25, 1.0, 1.0, false),
-        (100, 0.9, 0.9, true),
-        (100, 0.6, 0.7, false),
+        (150, 1.0, 1.0, false),
+        (170, 0.9, 0.9, true),
+        (170, 0.5, 0.7, false),
         (400, 0.6, 0.7, true),
         (400, 0.1, 1.0, false),
     ] {
@@ -277,4 +277,30 @@ async fn clients_are_sent_away_only_if_other_regions_have_room() {
         }
         assert_eq!((door.has_window(), door.pressure()), (true, if is_crowded { 0 } else { 100 }));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_line_sends_clients_away_although_the_window_keeps_the_queues_short() {
+    for (line, is_pressed) in [(Duration::from_secs(2), true), (SHORT_LINE / 2, false)] {
+        let mut window = Window::new(Instant::now());
+        for _ in 0..30 {
+            sleep(TICK).await;
+            window.has_room(100, Instant::now());
+            window.steer(Instant::now(), || line);
+        }
+        assert_eq!(window.pressure.share(), f64::from(is_pressed), "{line:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_nearly_full_has_no_room_for_guests_until_it_falls_idle() {
+    let door = Door::new();
+    for (threads, cores, has_room) in
+        [(0.8, 0.75, false), (0.5, 0.6, true), (0.2, 1.0, true), (0.9, 0.9, false)]
+    {
+        door.note_occupancy(Busy { threads, cores });
+        assert_eq!(door.has_room_for_guests(), has_room, "{threads} and {cores}");
+    }
+    sleep(2 * CALM).await;
+    assert!(door.has_room_for_guests());
 }

@@ -1,0 +1,255 @@
+//! Each way in which a watcher's mailbox comes to lack notices, and what it takes to make up for them.
+
+use std::collections::BTreeMap;
+
+use ogv_client::{Choice, Notice, Update};
+use ogv_core::ShardSet;
+use ogv_core::api::Subject;
+
+use super::*;
+
+impl Scene {
+    fn sum(&self, name: &str) -> f64 {
+        self.world.layout().ids().filter_map(|id| self.world.status(id)).map(|it| it.metrics[name]).sum()
+    }
+
+    /// How many the nodes that run have been asked for. It prints why.
+    fn replays(&self) -> u64 {
+        for name in ["watch_gaps", "watch_gaps_left"] {
+            print!("{name} {}, ", self.sum(&format!("{name}_total")));
+        }
+        for name in ["before_start", "forgotten", "unsure", "too_many"] {
+            print!("{name} {}, ", self.sum(&format!("recalls_{name}_total")));
+        }
+        let replays = self.calls("catch_up").iter().sum();
+        println!("replays {replays}");
+        replays
+    }
+
+    fn restart(&mut self, nodes: impl IntoIterator<Item = u16>) {
+        nodes.into_iter().for_each(|node| self.world.kill(NodeId(node)).unwrap());
+        self.world.mend().unwrap();
+        self.world.converge().unwrap();
+    }
+
+    /// A node of each region, the watcher's first. No group has two of them, and some shards have no other.
+    fn views_of_some_shards(&self) -> Vec<NodeId> {
+        let layout = self.world.layout();
+        let mut views = vec![[0, 3, 6].map(NodeId).into_iter().find(|&id| id != self.home).unwrap()];
+        for region in ["r1", "r2"] {
+            let is_apart = |id: &NodeId| views.iter().all(|&it| layout.seat_of(it) != layout.seat_of(*id));
+            views.push(layout.in_region(region).find(is_apart).unwrap());
+        }
+        assert!(Shard::all().any(|shard| views.iter().all(|&id| layout.node(id).shards.contains(shard))));
+        views
+    }
+
+    fn hold_anothers_edits(&mut self, rounds: usize) {
+        let (own, admin) = (self.writer.clone(), self.writer.clone());
+        self.writer = self.world.wait(1, async move {
+            let key = SecretKey::from_seed([7; 32]);
+            let grant = Grant {
+                key: key.public(),
+                name: "bob".into(),
+                kind: Kind::Agent,
+                admin: false,
+                vouch: false,
+            };
+            let bob = admin.cluster().client_for(key, admin.grant(grant).await?.op);
+            bob.observe(&admin.token())?;
+            Ok(bob)
+        });
+        (0..rounds).for_each(|_| drop(self.hold_edits()));
+        self.writer = own;
+    }
+}
+
+#[test]
+fn an_idle_watcher_needs_no_replay_though_others_notices_have_filled_every_view() {
+    let mut scene = Scene::tuned(3, |world| world.tuning.cache_bytes = 1 << 20);
+    scene.watch();
+    scene.hold_anothers_edits(25);
+    scene.world.kill(scene.home).unwrap();
+    assert!(scene.hears_of_new_edits(5000));
+    assert!(scene.replays() == 0 && scene.sum("watch_gaps_total") > 0.0);
+}
+
+#[test]
+fn a_watcher_needs_no_replay_when_every_view_gains_other_shards() {
+    let mut scene = Scene::new();
+    scene.hold_anothers_edits(1);
+    let mut layout = scene.world.layout().clone();
+    layout.version += 1;
+    for region in 0..3 {
+        let moved = ShardSet::from_iter(Shard::all().filter(|it| usize::from(it.0) % 7 == region));
+        let had = [0, 3, 6].map(|node| layout.nodes[node + region].shards);
+        for at in 0..3 {
+            let comes_from = |shard| had[if moved.contains(shard) { (at + 1) % 3 } else { at }];
+            layout.nodes[3 * at + region].shards =
+                Shard::all().filter(|&it| comes_from(it).contains(it)).collect();
+        }
+    }
+    let (next, admin) = (layout.sign(&scene.world.admin), scene.writer.clone());
+    scene.world.layouts.push(next.clone());
+    scene.world.spawn(1, async move { admin.set_layout(next).await.unwrap() });
+    scene.world.run_for(5000);
+    for _ in 0..5 {
+        assert!(scene.hears_of_new_edits(5000));
+    }
+    assert!(scene.replays() == 0 && scene.sum("watch_gaps_total") > 0.0);
+}
+
+/// The slow one makes its notices late, and so of what the watcher has heard long ago.
+#[test]
+fn a_watcher_needs_no_replay_when_the_only_view_that_has_its_notices_was_slow() {
+    let mut scene = Scene::on(3);
+    scene.watch();
+    scene.world.process(NodeId(1)).unwrap().is_paused = true;
+    for _ in 0..3 {
+        assert!(scene.hears_of_new_edits(5000));
+        scene.world.run_for(5000);
+    }
+    scene.world.mend().unwrap();
+    scene.world.run_for(11_000);
+    scene.restart([2]);
+    scene.world.kill(scene.home).unwrap();
+    assert!(scene.hears_of_new_edits(5000));
+    scene.world.mend().unwrap();
+    assert!(scene.replays() == 0 && scene.sum("watch_gaps_total") > 0.0);
+}
+
+#[test]
+fn a_watcher_replays_only_the_shards_that_no_view_has() {
+    let mut scene = Scene::unwatched();
+    let since = scene.writer.token();
+    let missed = scene.hold_edits();
+    scene.world.run_for(11_000);
+    scene.restart([0, 3, 6, 1, 4, 7, 2]);
+    let had = scene.world.layout().node(NodeId(2)).shards;
+    let (watcher, subject) = (scene.watcher.clone(), Subject::Author(scene.watcher.signer().author));
+    let (mut polls, from) = (watcher.notices(subject, since.clone()), since);
+    let left = scene.world.wait(0, async move {
+        let mut left = ShardSet::default();
+        while let Ok(heard) = tokio::time::timeout(Duration::from_secs(5), polls.try_next()).await {
+            left = left.union(&heard?.expect("a watch goes on").missed);
+        }
+        Ok(left)
+    });
+    assert_eq!(left, had);
+    scene.watch_from(from);
+    assert!(scene.hears(&missed, 0) && scene.replays() <= 3);
+}
+
+#[test]
+fn a_replay_that_one_node_holds_up_keeps_the_others_work_and_delays_no_new_conflict() {
+    let mut scene = Scene::unwatched();
+    let since = scene.writer.token();
+    let missed = scene.hold_edits();
+    scene.world.run_for(11_000);
+    scene.restart(0..9);
+    scene.watch();
+    let layout = scene.world.layout().clone();
+    let struck = scene.views_of_some_shards();
+    let (writer, stuck) =
+        (scene.writer.clone(), layout.node(struck[0]).shards.without(&layout.node(struck[1]).shards));
+    let stale = scene.world.wait(1, async move {
+        let mut paths = (0..).map(|number| format!("later-{number}"));
+        let view = loop {
+            let path = paths.next().unwrap();
+            writer.land(creating(&path), "").await?;
+            let view = writer.read_path(path.as_str()).await?;
+            if stuck.contains(Shard::of_file(view.file)) {
+                break view;
+            }
+        };
+        let [mut first, mut second] = [Draft::new(), Draft::new()];
+        first.write(&view, "first\n")?;
+        second.write(&view, "second\n")?;
+        writer.land(first, "").await?;
+        Ok(second)
+    });
+    // Some shards now have no view, until they are dealt again in 20 s.
+    struck.iter().for_each(|&id| scene.world.kill(id).unwrap());
+    let (watcher, heard) = (scene.watcher.clone(), Arc::new(Mutex::new(Vec::<Update>::new())));
+    let (noted, from) = (heard.clone(), since.clone());
+    scene.world.spawn(0, async move {
+        let watching = Watching { author: Some(watcher.signer().author), ..Watching::default() };
+        let note = |update| {
+            noted.lock().push(update);
+            std::future::ready(Ok(()))
+        };
+        watcher.watch_for(from, watching).try_for_each(note).await.unwrap()
+    });
+    scene.world.run_for(6000);
+    let held = |it: &Notice| (it.happened == Happened::Held).then_some(it.op);
+    let ops = || BTreeSet::from_iter(heard.lock().iter().flat_map(|it| &it.notices).filter_map(held));
+    assert!((1..missed.len()).contains(&ops().len()), "{}", ops().len());
+    let writer = scene.writer.clone();
+    let later = scene.world.wait(1, async move { Ok(writer.land(stale, "").await?.op) });
+    assert!(scene.world.run_until(3000, |_| ops().contains(&later)) && !ops().is_superset(&missed));
+    assert!(heard.lock().iter().all(|it| it.token == since), "no token is beyond the gap");
+    scene.world.mend().unwrap();
+    assert!(scene.world.run_until(30_000, |_| ops().is_superset(&missed)));
+}
+
+#[test]
+fn a_gap_during_another_loses_nothing_and_each_edits_last_notice_is_its_fate() {
+    let mut scene = Scene::unwatched();
+    let (watcher, writer, since) = (scene.watcher.clone(), scene.writer.clone(), scene.writer.token());
+    let held = Vec::from_iter((0..2).flat_map(|_| scene.hold_edits()));
+    let mut fates = BTreeMap::from_iter(held.iter().map(|&op| (op, Happened::Held)));
+    let (reader, struck, layout) =
+        (writer.clone(), scene.views_of_some_shards(), scene.world.layout().clone());
+    let mut open = scene.world.wait(1, async move {
+        let mut open = Vec::new();
+        for op in held {
+            let id = reader.outcome(op).await?.conflicts[0];
+            let conflict = reader.conflict(&id.to_string()).await?;
+            open.push((op, reader.sides(&conflict.seen).await?));
+        }
+        Ok(open)
+    });
+    open.retain(|(_, it)| layout.serving(Shard::of_file(it.file)).any(|id| !struck.contains(&id)));
+    scene.world.run_for(11_000);
+    scene.restart(0..9);
+    scene.watch();
+    struck.iter().for_each(|&id| scene.world.kill(id).unwrap());
+
+    let watching = Watching { author: Some(watcher.signer().author), ..Watching::default() };
+    let (mut updates, mut last) = (Some(watcher.watch_for(since, watching)), BTreeMap::new());
+    // It is read only here, so the nodes forget what happens between.
+    let mut listen = |scene: &mut Scene| {
+        let mut stream = updates.take().unwrap();
+        let (stream, heard) = scene.world.wait(0, async move {
+            let mut heard = Vec::new();
+            while let Ok(next) = tokio::time::timeout(Duration::from_secs(3), stream.try_next()).await {
+                heard.extend(next?.expect("a watch goes on").notices);
+            }
+            Ok((stream, heard))
+        });
+        updates = Some(stream);
+        last.extend(
+            heard.iter().filter(|it| it.happened != Happened::Contested).map(|it| (it.op, it.happened)),
+        );
+        last.clone()
+    };
+    assert!(listen(&mut scene).len() < fates.len(), "the first gap is not filled");
+    for (is_forgotten, some) in [false, true].into_iter().zip(open.chunks(open.len().div_ceil(2))) {
+        for (op, conflict) in some {
+            let (writer, seen) = (writer.clone(), conflict.seen.clone());
+            scene.world.wait(1, async move { Ok(writer.choose(&seen, Choice::Drop, "").await?) });
+            fates.insert(*op, Happened::Decided);
+        }
+        if is_forgotten {
+            scene.world.run_for(11_000);
+            layout.ids().filter(|id| !struck.contains(id)).for_each(|id| scene.world.kill(id).unwrap());
+            scene.world.mend().unwrap();
+            struck.iter().for_each(|&id| scene.world.kill(id).unwrap());
+            scene.world.run_for(4000);
+        }
+        assert_ne!(listen(&mut scene), fates);
+    }
+    scene.world.mend().unwrap();
+    scene.world.converge().unwrap();
+    assert_eq!(listen(&mut scene), fates);
+}

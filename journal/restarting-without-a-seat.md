@@ -1,0 +1,43 @@
+# Restarting while a seat is down
+
+## The problem
+
+In [run L](where-the-time-goes.md) all nodes were restarted, and one stayed down. The other two seats of its group stayed `recovering`, and no change to several files landed in the whole cluster.
+Such a change must see all that every group has acknowledged. A seat that has restarted may be on an older copy of its disk, so its word counted only together with all the others'.
+
+## Why the disks cannot settle it
+
+Stop seats A, B and C, and copy A's disk. Start A and C, and land a change. Stop both, put A's copy back, and start A and B.
+Their disks are now just as if the middle step had never been. If two seats may go on by their disks alone, A and C have published one change, and A and B publish its rival. So the evidence must be outside the disk.
+
+| Option | Why not |
+|---|---|
+| Trust a disk that has all that the other seat remembers of it | The other seat may have been down or behind, as B is above. |
+| A note of a clean stop | It is in the copy too. And a node is usually killed. |
+| Ask the views of other groups' nodes | A pack is acknowledged before they have it, and three nodes have no others. |
+| Inode numbers and times of change | A snapshot of the file system keeps them. |
+| Four seats, with a majority of three | It is the known cure for one old disk beside one dead seat. Every write would wait for the farthest of three regions. |
+| **A tally in the machine's memory** | Built |
+
+## What was built
+
+A seat that has all that was counted on its behalf notes each log's length in `/dev/shm`, after the sync and before the vote. That is one write of 16 bytes to memory for each sync.
+If the next process finds as much on the disk, the restart has lost nothing that a pause would have kept. It is ready once a majority has voted for what it holds.
+
+A machine that was replaced still has its tally. So a seat that resumes takes the incarnation right after its last, and not the next generation. Any peer that has met the replacement then fences it.
+
+The store's random faults run a second time with memories that stay, beside empty and old disks. The simulator keeps a machine's memory when a process is killed, and for half of the lost disks.
+
+## What a second look found
+
+- **A tally can be out of date.** A seat ran once with another `/dev/shm`, saved a file, and was put back on its older disk. The first tally vouched for that, and a complete answer lacked the file.
+  Each start now writes a random name into the node's folder and beside the tally, and a tally counts only if the two agree. A read-only `/dev/shm`, which had stopped the start, now only costs the tally.
+- **One unmarked copy stopped its region** after a restart in a partition, with no alarm. It could not tell which of its packs a lasting disk had, so it gave views none.
+  Reading them all could spoil a token, and the catalog is up to 2 s old. So such a copy now takes only packs that a lasting disk has.
+
+## What is left
+
+- A tally cannot know of a run with another copy of the folder, or with a read-only one and another `/dev/shm`. If its disk is then the old one, and no seat that met that run is up, it resumes. So a replaced machine must stay off.
+- A tally has no checksum. One that is cut short by hand vouches for too much.
+- After a reboot or a loss of power, or in a new container, there is no tally. Whole changes then wait for the third seat or its replacement, for the reason above.
+- A seat that resumes casts no vote on layouts until it has met its group, so its node still shows `recovering`. Its promises are in no tally.

@@ -44,7 +44,7 @@ def main(ogv: str, count: int) -> None:
         ][0]
         try:
             context = ssl.create_default_context(cafile=f"{cluster}/ca.pem")
-            context.set_alpn_protocols(["ogv/0.6"])
+            context.set_alpn_protocols(["ogv/0.7"])
             before = usage(node["pid"])
             # A node closes a connection that proves no key within ten seconds.
             connections = [connect(context, node["url"].rsplit("@", 1)[1]) for _ in range(count)]

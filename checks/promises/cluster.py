@@ -31,7 +31,6 @@ FAULTS = (
     "long-cut",
     "overload",
     "upgrade",
-    "dissolve",
 )
 SECONDS = {
     "pause": (2, 4),
@@ -217,35 +216,6 @@ class Cluster:
         hit = [node["name"] for node in self.site.nodes if node["region"] in regions]
         return self.log.note("fault", name="upgrade", began=began, start=began, hit=hit, paused=False)
 
-    def dissolve(self, status: list[Event]) -> Event:
-        """A group is retired, and the command that dissolves it is killed and run again. Its seats' disks are then wiped,
-        and after those, that of one node which has taken over."""
-        began, group = now(), self.dice.choice(sorted({it["group"] for it in status} - {None}))
-        seats = [it["name"] for it in status if it["group"] == group]
-        self.site.cli("cluster", "retire", self.dir, "--group", group)
-        command = ["cluster", "dissolve", str(self.dir), "--group", str(group)]
-        with suppress(subprocess.TimeoutExpired):
-            patience = self.dice.uniform(0.3, 2)
-            subprocess.run([self.site.binary, *command], capture_output=True, timeout=patience, check=False)
-        heir = self.dice.choice(self.site.cli(*command)["holders"])
-        for names in (seats, [heir]):
-            nodes = [node for node in self.site.nodes if node["name"] in names]
-            with self.announced():
-                self.signal(nodes, signal.SIGKILL)
-            self.wipe(nodes)
-            self.restart(names)
-            self.ready()
-        return self.log.note(
-            "fault", name="dissolve", began=began, start=began, hit=[*seats, heir], paused=False
-        )
-
-    def wipe(self, killed: list[Event]) -> None:
-        until = now() + PATIENCE
-        for node in killed:
-            while is_running(node["pid"]) and now() < until:
-                time.sleep(0.1)
-            shutil.rmtree(node["dir"])
-
     def harm(self, fault: str, status: list[Event]) -> Event:
         """Makes one fault and undoes it. The fault was surely in force from `start` until the event's time."""
         seconds = self.dice.uniform(*SECONDS.get(fault, (4, 6)))
@@ -255,8 +225,6 @@ class Cluster:
             return self.overload(seconds)
         if fault == "upgrade":
             return self.upgrade(seconds)
-        if fault == "dissolve":
-            return self.dissolve(status)
         hit, began = self.victims(fault, status), now()
         if fault == "roll-back":
             self.signal(hit, signal.SIGSTOP)
@@ -271,9 +239,12 @@ class Cluster:
         time.sleep(seconds)
         names = [node["name"] for node in hit]
         event = self.log.note("fault", name=fault, began=began, start=start, hit=names, paused=pausing)
-        self.wipe(hit if fault in ("wipe", "roll-back") else [])
-        for node in hit if fault == "roll-back" else []:
-            os.rename(node["dir"] + ".old", node["dir"])
+        for node in hit if fault in ("wipe", "roll-back") else []:
+            while is_running(node["pid"]) and now() < event["t"] + PATIENCE:
+                time.sleep(0.1)
+            shutil.rmtree(node["dir"])
+            if fault == "roll-back":
+                os.rename(node["dir"] + ".old", node["dir"])
         self.signal(hit if pausing else [], signal.SIGCONT)
         self.restart([] if pausing else names)
         return event

@@ -407,17 +407,6 @@ def backups_replay(h: History) -> None:
 
 
 @spoiler
-def rotation_keeps_agents(h: History) -> None:
-    rotated = next(iter(h.of["rotated"]))
-    rotated["text"] = rotated["text"].partition("\n")[2]
-
-
-@spoiler
-def repair_takes_back(h: History) -> None:
-    next(iter(h.of["repaired"]))["text"] = h.of["rotated"][0]["text"]
-
-
-@spoiler
 def serves_through_faults(h: History) -> None:
     fault = next(f for f in h.of["fault"] if f["name"] in ("kill", "freeze", "wipe"))
     for e in h.of["load"]:

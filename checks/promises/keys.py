@@ -31,14 +31,6 @@ def ask(link: Http) -> None:
     raise Failed("served", "the key is still served", True)
 
 
-def await_refusal(owner: Actor, name: str) -> None:
-    """A revocation binds a node once it has arrived there, so this waits until each refuses the key."""
-    for node in owner.site.nodes:
-        attempt(
-            owner, "revoked", node["name"], partial(ask, Http(owner.site, name, [node["url"]], timeout=2))
-        )
-
-
 def trespass(owner: Actor, number: int) -> None:
     """One round, with new keys that `owner` grants."""
     home, repo, site = f"k/{number}", owner.repo, owner.site
@@ -56,8 +48,10 @@ def trespass(owner: Actor, number: int) -> None:
         attempt(owner, why, name, lambda: client.land(*edits, message=name), client)
 
     def revoke(name: str) -> None:
+        """A revocation binds a node once it has arrived there, so this waits until each refuses the key."""
         owner.retry(lambda: repo.revoke(name))
-        await_refusal(owner, name)
+        for node in site.nodes:
+            attempt(owner, "revoked", node["name"], partial(ask, Http(site, name, [node["url"]], timeout=2)))
 
     files = [ogv.create(f"{home}/{path}", "1\n2\n3\n") for path in ("in/a", "in/b", "out/a")]
     made = owner.retry(lambda: repo.land(*files, message="keys", each_file=True))

@@ -17,7 +17,7 @@ from pathlib import Path
 
 import ogv
 
-from . import fleet, keys, load, pushes, record, worker
+from . import keys, load, pushes, record, worker
 from .backups import Backups
 from .clients import Actor
 from .cluster import PATIENCE, REGIONS, Cluster, Failed, Site
@@ -88,11 +88,10 @@ class Run:
         self.undo.callback(follower.join)
         self.undo.callback(self.mirror.closed.set)
         pushers = [pushes.Pusher(self.hire(name, n), self.mirror, n) for n, name in enumerate(PUSHERS)]
-        keeper, rounds = self.hire("keeper", self.options.seed), itertools.count()
+        keeper = self.hire("keeper", self.options.seed)
         errands: list[tuple[str, Callable[[], object]]] = [
             *(("push", pusher.push) for pusher in pushers),
             ("backup", self.backups.take),
-            ("fleet", lambda: fleet.rotate_and_repair(keeper, next(rounds))),
         ]
         return [partial(worker.repeat, keeper, *errand) for errand in errands]
 
@@ -120,18 +119,10 @@ class Run:
         return process
 
     def schedule(self) -> Iterator[str]:
-        kinds = self.options.faults
-        if (
-            self.options.placement == "regional"
-        ):  # An upgrade stops such a cluster, and it has no group to spare.
-            kinds = [kind for kind in kinds if kind not in ("upgrade", "dissolve")]
-        yield from self.rounds([kind for kind in kinds if kind != "dissolve"])
-        if "dissolve" in kinds:  # It comes last, as it leaves the others a smaller cluster.
-            yield "dissolve"
-
-    def rounds(self, kinds: list[str]) -> Iterator[str]:
         """Every kind of fault once, in an order that the seed picks, and then again while there is time."""
-        until = now() + self.options.seconds
+        until, kinds = now() + self.options.seconds, self.options.faults
+        if self.options.placement == "regional":  # An upgrade stops such a cluster.
+            kinds = [kind for kind in kinds if kind != "upgrade"]
         for turn in itertools.count() if kinds else []:
             for fault in self.dice.sample(kinds, len(kinds)):
                 if now() > until + (0 if turn or self.options.seconds < 100 else OVERTIME):

@@ -33,7 +33,6 @@ CHECKS: dict[Judge, str] = {
     errands.pushes: "pushes_apply_once pushes_are_whole",
     errands.mirror: "mirror_is_true mirror_keeps_up",
     errands.backups: "backups_miss_nothing backups_replay",
-    errands.fleet: "rotation_keeps_agents repair_takes_back",
     service.available: "serves_through_faults",
     service.recovery: "recovers nodes_become_ready no_alarms no_node_stops",
 }

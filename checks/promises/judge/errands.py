@@ -1,4 +1,4 @@
-"""What goes on beside the scenes: Git, backups, and the care of a fleet's keys."""
+"""What goes on beside the scenes: Git and backups."""
 
 from collections import defaultdict
 from collections.abc import Iterator
@@ -52,16 +52,3 @@ def backups(h: History) -> Iterator[Case]:
     for e in h.of["replayed"]:
         detail = f"{e['links']} backups replay to {e['sums']}, and the cluster has {e['cluster']}"
         yield Case("backups_replay", e["sums"] == e["cluster"], detail)
-
-
-def fleet(h: History) -> Iterator[Case]:
-    """An agent lands each line once all through a rotation. A repair takes back all of its lines, and no others."""
-    for e in h.of["stopped"]:
-        when = h.fault_at(e["began"], e["t"])
-        is_stated = e["resent"] or any(name in when for name in ("cut", "no-majority", "kill-all"))
-        excuse = "told to land again, after a `send` or with a group out of reach" * is_stated
-        yield Case("rotation_keeps_agents", False, f"an agent got revoked_key, {when}", excuse)
-    for kind, check in (("rotated", "rotation_keeps_agents"), ("repaired", "repair_takes_back")):
-        for e in h.of[kind]:
-            right = e["text"] == e["wanted"] and not e["told"]["left"]
-            yield Case(check, right, f"{e['path']} is {e['text']!r} once {kind}; told {e['told']}")

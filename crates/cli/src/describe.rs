@@ -88,16 +88,6 @@ pub fn parse_time(text: &str) -> Result<u64> {
     Ok(time.as_millisecond().max(0) as u64)
 }
 
-/// The same for a command that may be run again, by when an age would mean a later time.
-pub fn fixed_time(text: &str) -> Result<u64> {
-    let time = parse_time(text)?;
-    if text.parse::<Span>().is_ok() {
-        let fixed = Timestamp::from_second(time as i64 / 1000)?;
-        anyhow::bail!("an age would mean another time in a second run; give {fixed}");
-    }
-    Ok(time)
-}
-
 pub fn labels(labels: &BTreeMap<String, String>) -> String {
     let each = labels.iter().map(|(key, value)| format!("{}={}", Safe::new(key), Safe::new(value)));
     Vec::from_iter(each).join(" ")

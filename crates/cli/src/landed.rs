@@ -4,14 +4,13 @@ use std::io::Write;
 
 use anyhow::Result;
 use ogv_client::report::{Conflict, Suggested};
-use ogv_client::{Client, Conclusion, Difference, Landed, Lost, Outcome, Why};
+use ogv_client::{Conclusion, Landed, Lost, Outcome, Why};
 use ogv_core::OpId;
 use serde_json::{Value, json};
 
 use crate::context::Context;
 use crate::describe::{self, Who, tell_of_earlier};
 use crate::output::{Out, Safe, hint, style};
-use crate::patch;
 
 /// Rows of each kind that a person is shown. JSON has them all.
 const ROWS: usize = 20;
@@ -30,19 +29,6 @@ impl Context {
 
     /// A line for the operation, and one for each thing that its author should know.
     pub fn print_landed(&self, landed: &Landed) -> Result<()> {
-        self.print_advising(landed, false)
-    }
-
-    /// The same, once it has found out whether the first conflict can be merged.
-    pub async fn print_landed_by(&self, client: &Client, landed: &Landed) -> Result<()> {
-        let merges = match landed.met.first() {
-            Some(first) if landed.saved && !self.json => client.would_merge(first).await,
-            _ => false,
-        };
-        self.print_advising(landed, merges)
-    }
-
-    fn print_advising(&self, landed: &Landed, merges: bool) -> Result<()> {
         tell_of_earlier(&landed.earlier);
         if let Some(client) = self.connected().filter(|_| landed.saved && !landed.met.is_empty()) {
             self.sightings(client)?.note(landed.met.iter().map(|conflict| &conflict.seen));
@@ -63,7 +49,7 @@ impl Context {
         match landed.met.first() {
             _ if !landed.saved => hint("look at it again with `ogv conflicts`"),
             Some(first) => {
-                hint(format!("see the sides with `ogv conflicts`, then run `{}`", deciding(first, merges)))
+                hint(format!("see the sides with `ogv conflicts`, then run `{}`", deciding(first)))
             }
             None if landed.read_back => {}
             None => hint(
@@ -83,31 +69,11 @@ impl Context {
             write_details(out, landed, "would ")
         })
     }
-
-    /// That of a decision, with its diff.
-    pub fn print_previewed(&self, landed: &Landed, differences: &[Difference]) -> Result<()> {
-        let files = Vec::from_iter(differences.iter().map(Difference::by_lines));
-        let diff = Vec::from_iter(files.iter().map(|file| patch::as_json(file, false)));
-        self.print(&describe::joined(as_json(landed), json!({"diff": diff})), |out| {
-            let verdict = match (landed.held, files.is_empty()) {
-                (true, _) => "Would not be decided",
-                (false, true) => "Would be decided, and change no file",
-                (false, false) => "Would be decided",
-            };
-            writeln!(out, "{verdict}; nothing was saved")?;
-            write_details(out, landed, "would ")?;
-            Ok(files.iter().try_for_each(|file| patch::write(out, &file.patch()))?)
-        })
-    }
 }
 
-/// The command to try first, given whether the conflict [`merges`](Client::would_merge).
-pub fn deciding(conflict: &Conflict, merges: bool) -> String {
-    let how = match conflict.suggested {
-        _ if merges => "--merge",
-        Suggested::All => "--all",
-        Suggested::Keep => "--keep OP",
-    };
+/// The command to try first.
+pub fn deciding(conflict: &Conflict) -> String {
+    let how = if conflict.suggested == Suggested::All { "--all" } else { "--keep OP" };
     format!("ogv decide {} {how}", conflict.id.short())
 }
 

@@ -35,14 +35,6 @@ pub struct Position {
     pub number: u64,
 }
 
-impl Position {
-    /// This pack, or the last of its stream that comes before all of `firsts`.
-    pub fn short_of(self, firsts: &[Position]) -> Position {
-        let ends = firsts.iter().filter(|it| it.stream == self.stream).map(|it| it.number.saturating_sub(1));
-        Position { number: ends.fold(self.number, u64::min), ..self }
-    }
-}
-
 /// A prefix of each of some streams.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(try_from = "Vec<Position>")]

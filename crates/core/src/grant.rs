@@ -107,19 +107,6 @@ impl Limits {
     }
 }
 
-/// Whether one grant allows all that another does, for as long.
-pub fn covers((grant, limits): (&Grant, &Limits), (other, within): (&Grant, &Limits)) -> bool {
-    let may_grant = |grant: &Grant, limits: &Limits| grant.kind == Kind::Person || limits.can_grant;
-    within.are_within(limits)
-        && (grant.kind == other.kind || (grant.kind, other.kind) == (Kind::Person, Kind::Agent))
-        && grant.admin >= other.admin
-        && grant.vouch >= other.vouch
-        && may_grant(grant, limits) >= may_grant(other, within)
-}
-
-/// On an admin's grant of a person's new key, the old key that it takes over from.
-pub const SUCCEEDS_LABEL: &str = "ogv.succeeds";
-
 impl Grant {
     /// [`permits_within`](Self::permits_within), for a key that has no limits.
     pub fn permits(&self, op: &Operation) -> Result<()> {

@@ -41,7 +41,7 @@ impl Layout {
 
     /// The region that can save a `global` group's packs by itself, if one can.
     pub fn home_of(&self, group: &Group) -> Option<&str> {
-        let regions = || group.voters().iter().map(|&seat| &*self.node(seat).region);
+        let regions = || group.seats.iter().map(|&seat| &*self.node(seat).region);
         let has_most = |region: &&str| regions().filter(|it| it == region).count() >= group.majority();
         regions().find(has_most).filter(|_| self.placement == Placement::Global)
     }

@@ -7,8 +7,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::body::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use ogv_client::edit::FileDiff;
-use ogv_client::{Change, Choice, Client, Difference, Grain, Plan, Seen, Undo, Wish as Step};
+use ogv_client::{Change, Choice, Client, Grain, Plan, Seen, Undo, Wish as Step};
 use ogv_core::{Entry, Error, Mode, RepoPath, Result, Token, Wanted, fail, limits};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
@@ -67,7 +66,7 @@ pub struct Wish {
     anew: bool,
     /// Lands only if nothing has changed since a cut. Otherwise its outcome is not `saved`, and it leaves no conflict.
     if_unchanged: Option<Unchanged>,
-    /// Gives only `foreseen`, with a decision's `diff`, and no operations.
+    /// Gives only `foreseen`, and no operations.
     #[serde(default)]
     dry_run: bool,
 }
@@ -151,7 +150,7 @@ struct Splice {
     text: Text,
 }
 
-/// Exactly one of `keep`, `all`, `drop`, `merge_lines`, `merge`, `text`, `files`, and `old` with `new`.
+/// Exactly one of `keep`, `all`, `drop`, `merge`, `text`, `files`, and `old` with `new`.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct Decide {
@@ -166,10 +165,7 @@ struct Decide {
     /// Drops every held contender, and leaves the tree as it is.
     #[serde(default)]
     drop: bool,
-    /// Combines changes to different lines, and is refused if two change one line or add lines at one place.
-    #[serde(default)]
-    merge_lines: bool,
-    /// Also combines changes to different words.
+    /// Combines changes to different words.
     #[serde(default)]
     merge: bool,
     /// As `text`, by path, for a held change with several contested files.
@@ -180,7 +176,7 @@ struct Decide {
     new: Option<Text>,
 }
 
-#[derive(Default, Serialize, ToSchema)]
+#[derive(Serialize, ToSchema)]
 pub struct Drafted {
     /// The change's id, which is that of the last operation. Null after a dry run, and for a decision that comes too late.
     op: Option<String>,
@@ -189,17 +185,6 @@ pub struct Drafted {
     /// What it would do now. It comes with a dry run, a decision, an undo, and a change that cannot be just as asked.
     #[serde(skip_serializing_if = "Option::is_none")]
     foreseen: Option<Outcome>,
-    /// After a dry run of a decision: the files that it would change.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    diff: Option<Vec<FilePatch>>,
-}
-
-#[derive(Serialize, ToSchema)]
-struct FilePatch {
-    /// Its path afterwards, or the last that it had.
-    path: Text,
-    /// A unified diff, as `git apply` reads it.
-    patch: Text,
 }
 
 /// Builds the operations for a change, for you to sign.
@@ -258,7 +243,7 @@ impl Wish {
             }
             let sealed = Box::pin(act.sign(&client, &message)).await?;
             let operations = sealed.stages.iter().flatten().map(Envelope::unsigned).collect();
-            return Ok(Drafted { op: Some(sealed.op.to_string()), operations, ..Drafted::default() });
+            return Ok(Drafted { op: Some(sealed.op.to_string()), operations, foreseen: None });
         }
         if self.grant.is_some() || self.revoke.is_some() {
             let is_alone = self.create.len() + self.change.len() + self.move_directories.len() == 0;
@@ -273,10 +258,9 @@ impl Wish {
             };
             let (op, operations) =
                 (Some(outgoing.signed.id.to_string()), vec![Envelope::unsigned(&outgoing)]);
-            return Ok(Drafted { op, operations, ..Drafted::default() });
+            return Ok(Drafted { op, operations, foreseen: None });
         }
-        let decides = self.change.iter().any(|change| change.decide.is_some());
-        let takes_away = decides || self.undo.is_some();
+        let takes_away = self.undo.is_some() || self.change.iter().any(|change| change.decide.is_some());
         let condition = self.if_unchanged.take();
         if condition.is_some() && takes_away {
             fail!(Malformed, "`if_unchanged` is for edits, and not for a decision or an undo");
@@ -286,13 +270,6 @@ impl Wish {
             let since = Box::pin(client.at_own_tree_of(&since)).await?.token();
             let paths = paths.into_iter().map(|it| it.into_bytes().map(RepoPath)).collect::<Result<_>>()?;
             client.require_unchanged(&mut plan, &since, client.without_patterns(&since, paths).await?)?;
-        }
-        if dry_run && decides {
-            let (foreseen, differences) = client.preview(plan).await?;
-            let file =
-                |it: FileDiff| FilePatch { path: Text::of(&it.entry().path.0), patch: Text::of(&it.patch()) };
-            let diff = Some(differences.iter().map(Difference::by_lines).map(file).collect());
-            return Ok(Drafted { foreseen: Some(foreseen.into()), diff, ..Drafted::default() });
         }
         let (foreseen, plan) = if dry_run || takes_away || !plan.draft.account.left.is_empty() {
             let (foreseen, plan) = Box::pin(client.foresee(plan)).await?;
@@ -306,7 +283,7 @@ impl Wish {
         };
         let stages = parcel.iter().flat_map(|it| &it.sealed.stages);
         let operations = stages.flatten().map(Envelope::unsigned).collect();
-        Ok(Drafted { op: parcel.map(|it| it.op().to_string()), operations, foreseen, diff: None })
+        Ok(Drafted { op: parcel.map(|it| it.op().to_string()), operations, foreseen })
     }
 
     async fn plan(self, client: &Client, given: Option<Token>) -> Result<Plan> {
@@ -444,36 +421,23 @@ impl FileChange {
 
 impl Decide {
     fn choice(self) -> Result<Choice> {
-        Ok(
-            match (
-                self.keep,
-                [self.all, self.drop, self.merge, self.merge_lines],
-                self.text,
-                self.files,
-                self.old,
-                self.new,
-            ) {
-                (Some(name), [false, false, false, false], None, None, None, None) => Choice::Keep(name),
-                (None, [true, false, false, false], None, None, None, None) => Choice::All,
-                (None, [false, true, false, false], None, None, None, None) => Choice::Drop,
-                (None, [false, false, true, false], None, None, None, None) => Choice::Merge(Grain::Words),
-                (None, [false, false, false, true], None, None, None, None) => Choice::Merge(Grain::Lines),
-                (None, [false, false, false, false], Some(text), None, None, None) => {
-                    Choice::File(text.into_bytes()?)
-                }
-                (None, [false, false, false, false], None, Some(files), None, None) => {
-                    let file =
-                        |(path, text): (String, Text)| Ok((RepoPath::as_typed(path), text.into_bytes()?));
-                    Choice::Files(files.into_iter().map(file).collect::<Result<_>>()?)
-                }
-                (None, [false, false, false, false], None, None, Some(old), Some(new)) => {
-                    Choice::Replace { old: old.into_bytes()?, new: new.into_bytes()? }
-                }
-                _ => fail!(
-                    Malformed,
-                    "a decision has exactly one of `keep`, `all`, `drop`, `merge_lines`, `merge`, `text`, `files`, and `old` with `new`"
-                ),
-            },
-        )
+        Ok(match (self.keep, [self.all, self.drop, self.merge], self.text, self.files, self.old, self.new) {
+            (Some(name), [false, false, false], None, None, None, None) => Choice::Keep(name),
+            (None, [true, false, false], None, None, None, None) => Choice::All,
+            (None, [false, true, false], None, None, None, None) => Choice::Drop,
+            (None, [false, false, true], None, None, None, None) => Choice::Merge(Grain::Words),
+            (None, [false, false, false], Some(text), None, None, None) => Choice::File(text.into_bytes()?),
+            (None, [false, false, false], None, Some(files), None, None) => {
+                let file = |(path, text): (String, Text)| Ok((RepoPath::as_typed(path), text.into_bytes()?));
+                Choice::Files(files.into_iter().map(file).collect::<Result<_>>()?)
+            }
+            (None, [false, false, false], None, None, Some(old), Some(new)) => {
+                Choice::Replace { old: old.into_bytes()?, new: new.into_bytes()? }
+            }
+            _ => fail!(
+                Malformed,
+                "a decision has exactly one of `keep`, `all`, `drop`, `merge`, `text`, `files`, and `old` with `new`"
+            ),
+        })
     }
 }

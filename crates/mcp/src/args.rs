@@ -270,7 +270,7 @@ signing! {
         /// From the first line of the conflict, as you were shown it.
         #[serde(skip_serializing)]
         pub state: Option<String>,
-        /// A contender's id, to keep it and drop the others; or "all", to keep every block of lines, one after another; or "lines", to combine changes to different lines; or "merge", also to different words; or "tree", to drop all that is held.
+        /// A contender's id, to keep it and drop the others; or "all", to keep every block of lines, one after another; or "merge", to combine changes to different words; or "tree", to drop all that is held.
         pub keep: Option<String>,
         /// Instead of `keep`: the text in the tree that your own merge replaces.
         pub old: Option<String>,
@@ -281,9 +281,6 @@ signing! {
         /// With `content`: from the first line of that read.
         #[serde(skip_serializing)]
         pub version: Option<String>,
-        /// Show the diff, and save nothing.
-        #[serde(default)]
-        pub dry_run: bool,
     }
 
     pub struct Review {

@@ -155,7 +155,7 @@ fn standing(report: &BranchReport) -> Vec<String> {
     rows
 }
 
-pub fn changed_lines(Difference { before, after }: &Difference) -> Vec<String> {
+fn changed_lines(Difference { before, after }: &Difference) -> Vec<String> {
     let name = |side: &Option<(ogv_core::Entry, _)>| {
         side.as_ref().map_or("nothing".into(), |(entry, _)| {
             format!("{} ({})", one_line(&entry.path), word(entry.mode))

@@ -94,8 +94,7 @@ impl Agent {
             if *signs_as_given {
                 return Ok((client.clone(), client));
             }
-            let agent =
-                client.own_agent(|person| agent.clone().unwrap_or(ogv_client::mcp_name(person))).await;
+            let agent = client.own_agent(|person| agent.clone().unwrap_or(format!("{person}-mcp"))).await;
             agent.map(|agent| (client, agent.for_holder_of(key.public()))).map_err(|error| match error.code {
                 Code::RevokedKey => error.with_hint("the user can start this server with another --name"),
                 _ => error,

@@ -2,7 +2,7 @@
 
 use futures::TryStreamExt;
 use ogv_client::reader::{Intended, Intent, Reader, Remarks, Step, Verdict};
-use ogv_client::{Change, Client, Conclusion, Difference, Grain, Landed, Lost, Plan, Seen, Undo, Wish};
+use ogv_client::{Change, Client, Conclusion, Landed, Lost, Plan, Seen, Undo, Wish};
 use ogv_core::{Entry, Hash, Result, codec, fail};
 use rmcp::model::RequestId;
 use serde::Serialize;
@@ -104,10 +104,6 @@ impl Agent {
         }
         if plan.is_empty() {
             return Ok("Nothing was saved, as the change leaves everything as it is.".into());
-        }
-        if dry_run && decides.is_some() {
-            let (foreseen, differences) = client.preview(plan).await?;
-            return Ok(previewed(&foreseen, &differences));
         }
         if dry_run {
             let foreseen = client.dry_run(plan).await?;
@@ -243,11 +239,10 @@ async fn prepare(client: &Client, memory: &mut Memory, request: Request) -> Resu
             }
             Prepared { plan, dry_run, intended: Some(intended), decides: None }
         }
-        Request::Decide(args::Decide { id, state, keep, old, new, content, version, dry_run, .. }) => {
+        Request::Decide(args::Decide { id, state, keep, old, new, content, version, .. }) => {
             let verdict = match (keep, old, new, content) {
                 (Some(all), None, None, None) if all == "all" => Verdict::All,
-                (Some(merge), None, None, None) if merge == "merge" => Verdict::Merge(Grain::Words),
-                (Some(lines), None, None, None) if lines == "lines" => Verdict::Merge(Grain::Lines),
+                (Some(merge), None, None, None) if merge == "merge" => Verdict::Words,
                 (Some(tree), None, None, None) if tree == "tree" => Verdict::Drop,
                 (Some(name), None, None, None) => Verdict::Keep(name),
                 (None, Some(old), Some(new), None) => Verdict::Replace { old, new },
@@ -260,7 +255,7 @@ async fn prepare(client: &Client, memory: &mut Memory, request: Request) -> Resu
             let (seen, choice) = reader.choice(client, &id, state.as_deref(), verdict).await?;
             Prepared {
                 plan: client.plan_decision(&seen, choice).await?,
-                dry_run,
+                dry_run: false,
                 intended: None,
                 decides: Some(seen),
             }
@@ -340,24 +335,6 @@ fn files(landed: &Landed) -> String {
     }
 }
 
-/// What a decision would do, with as much of its diff as fits on a page.
-fn previewed(foreseen: &Landed, differences: &[Difference]) -> String {
-    if foreseen.held {
-        return format!(
-            "Nothing was saved. It would not be decided: look at `conflicts` again.{}",
-            details(foreseen)
-        );
-    }
-    let rows = Vec::from_iter(differences.iter().flat_map(crate::branches::changed_lines));
-    let (diff, shown) = page::nth(&rows, 1);
-    let rest = match rows.len() - shown.end {
-        0 if rows.is_empty() => "It would change no file.".into(),
-        0 => String::new(),
-        more => format!("[and {more} more rows]"),
-    };
-    format!("Nothing was saved. It would be decided.{}\n{diff}{rest}", details(foreseen))
-}
-
 /// Why it is held, whose lines it takes away, and what it could not do.
 fn details(landed: &Landed) -> String {
     let held =
@@ -408,13 +385,7 @@ async fn report(client: &Client, reader: &mut Reader, landed: &Landed) -> String
     } else {
         ""
     };
-    let advice = match landed.met.first() {
-        Some(first) if client.would_merge(first).await => {
-            format!(" In {} the sides only touch, so keep=\"lines\" has them all.", first.id.short())
-        }
-        _ => String::new(),
-    };
     format!(
-        "{held}Saved as {op}, in a conflict. Use `decide`; do not make the edit again.{advice}{details}\n{briefs}{more}"
+        "{held}Saved as {op}, in a conflict. Use `decide`; do not make the edit again.{details}\n{briefs}{more}"
     )
 }

@@ -137,22 +137,6 @@ async fn filled(client: &ogv_client::Client, (entry, content): (Entry, Content))
     })
 }
 
-/// The side before and the side after, of each file in turn.
-type Sides = Vec<Option<(Entry, Bytes)>>;
-
-async fn sides_of(client: &ogv_client::Client, differences: Vec<Difference>) -> Result<Sides> {
-    let mut sides = Vec::new();
-    for side in differences.into_iter().flat_map(|it| [it.before, it.after]) {
-        sides.push(if let Some(side) = side { Some(filled(client, side).await?) } else { None });
-    }
-    Ok(sides)
-}
-
-fn differences(py: Python<'_>, sides: Sides) -> records::Made {
-    let side = |side: &Option<_>| side.clone().map(|it| records::content(py, it)).transpose();
-    each(py, sides.chunks(2), |pair| record!(py, Difference, side(&pair[0])?, side(&pair[1])?))
-}
-
 #[pymethods]
 impl Client {
     #[getter]
@@ -265,9 +249,18 @@ impl Client {
                 }
                 None => new.branch_differences(Place::scope(path)).await?,
             };
-            sides_of(&client, differences).await
+            let mut sides = Vec::new();
+            for Difference { before, after } in differences {
+                for side in [before, after] {
+                    sides.push(if let Some(side) = side { Some(filled(&client, side).await?) } else { None });
+                }
+            }
+            Ok(sides)
         };
-        self.job(work, differences)
+        self.job(work, |py, sides| {
+            let side = |side: &Option<_>| side.clone().map(|it| records::content(py, it)).transpose();
+            each(py, sides.chunks(2), |pair| record!(py, Difference, side(&pair[0])?, side(&pair[1])?))
+        })
     }
 
     /// Names all that has been acknowledged, or the cut that this client reads exactly at. Gives its token.
@@ -531,10 +524,10 @@ impl Client {
 
     /// Closes a conflict as it was listed. Give one of: `keep`, a contender's operation or author;
     /// `keep_all`, for every block whole; `drop`, to drop all that is held;
-    /// `merge_lines`, to combine changes to different lines; `merge`, also to different words; `content`, the whole
+    /// `merge`, to combine changes to different words; `content`, the whole
     /// merged file, made from `conflict.text`, or a dictionary of them by path; or `replace`, the text in the
-    /// tree and what it becomes. With `dry_run`, nothing is saved, and the result has its `diff`.
-    #[pyo3(signature = (conflict, *, keep = None, keep_all = false, drop = false, merge_lines = false, merge = false, content = None, replace = None, dry_run = false, message = None))]
+    /// tree and what it becomes.
+    #[pyo3(signature = (conflict, *, keep = None, keep_all = false, drop = false, merge = false, content = None, replace = None, message = None))]
     #[expect(clippy::too_many_arguments)]
     fn decide(
         &self,
@@ -542,45 +535,29 @@ impl Client {
         keep: Option<String>,
         keep_all: bool,
         drop: bool,
-        merge_lines: bool,
         merge: bool,
         content: Option<Merged>,
         replace: Option<(Text, Text)>,
-        dry_run: bool,
         message: Option<String>,
     ) -> PyResult<Job> {
         let (seen, client): (String, _) = (conflict.getattr("seen")?.extract()?, self.client.live());
         let plan = async move {
-            let choice = match (keep, [keep_all, drop, merge, merge_lines], content, replace) {
-                (Some(name), [false, false, false, false], None, None) => Choice::Keep(name),
-                (None, [true, false, false, false], None, None) => Choice::All,
-                (None, [false, true, false, false], None, None) => Choice::Drop,
-                (None, [false, false, true, false], None, None) => Choice::Merge(Grain::Words),
-                (None, [false, false, false, true], None, None) => Choice::Merge(Grain::Lines),
-                (None, [false, false, false, false], Some(Merged::One(file)), None) => Choice::File(file.0),
-                (None, [false, false, false, false], Some(Merged::Several(files)), None) => {
+            let choice = match (keep, [keep_all, drop, merge], content, replace) {
+                (Some(name), [false, false, false], None, None) => Choice::Keep(name),
+                (None, [true, false, false], None, None) => Choice::All,
+                (None, [false, true, false], None, None) => Choice::Drop,
+                (None, [false, false, true], None, None) => Choice::Merge(Grain::Words),
+                (None, [false, false, false], Some(Merged::One(file)), None) => Choice::File(file.0),
+                (None, [false, false, false], Some(Merged::Several(files)), None) => {
                     Choice::Files(files.into_iter().map(|(path, file)| (path.0, file.0)).collect())
                 }
-                (None, [false, false, false, false], None, Some((old, new))) => {
+                (None, [false, false, false], None, Some((old, new))) => {
                     Choice::Replace { old: old.0, new: new.0 }
                 }
-                _ => fail!(
-                    Invalid,
-                    "give exactly one of keep, keep_all, drop, merge_lines, merge, content and replace"
-                ),
+                _ => fail!(Invalid, "give exactly one of keep, keep_all, drop, merge, content and replace"),
             };
             client.plan_decision(&parse_seen(&seen)?, choice).await
         };
-        if dry_run {
-            let work = async move |client: ogv_client::Client| {
-                let (landed, differences) = client.live().preview(plan.await?).await?;
-                Ok((landed, sides_of(&client, differences).await?))
-            };
-            return Ok(self.job(work, |py, (landed, sides)| {
-                let landed = records::landed(py, landed, Vec::new())?;
-                landed.setattr(py, "diff", differences(py, sides)?).map(|()| landed)
-            }));
-        }
         let options = writes::Options { message: message.unwrap_or_default(), ..Default::default() };
         Ok(writes::land(&self.runtime, &self.client, plan, options))
     }

@@ -10,7 +10,8 @@ use futures::future::join_all;
 use ogv_client::Client;
 use ogv_core::api::{Ack, ConflictFilter, Submission, Tagged, Target};
 use ogv_core::{
-    Body, Code, Entry, FileId, FileView, Level, Mode, RepoPath, Signed, Tag, Token, Wanted, WantedConflicts,
+    Body, Code, Entry, FileId, FileView, Level, Mode, NodeId, RepoPath, Signed, Tag, Token, Wanted,
+    WantedConflicts,
 };
 use ogv_edit::{About, Decision, Draft, Outgoing};
 use parking_lot::Mutex;
@@ -101,8 +102,9 @@ impl Agent {
 
     /// Mostly as it is, and sometimes held to one node, however badly that one is doing.
     fn aimed(&mut self, client: &Client) -> Client {
+        let nodes = client.cluster().layout().layout.nodes.len() as u16;
         match self.rng.gen_bool(0.25) {
-            true => client.on_node(crate::looking::any_member(client, &mut self.rng)).without_retries(),
+            true => client.on_node(NodeId(self.rng.gen_range(0..nodes))).without_retries(),
             false => client.clone(),
         }
     }

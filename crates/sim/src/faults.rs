@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use ogv_client::Client;
-use ogv_core::{Layout, NodeId, Placement};
+use ogv_core::{NodeId, Placement};
 use ogv_disk::DiskFaults;
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -18,7 +18,7 @@ use crate::world::{Harm, Machine, World, describe};
 const MOST_NODES: usize = 7;
 
 pub struct Nemesis {
-    pub admin: Client,
+    admin: Client,
     /// Old processes of nodes that have been replaced.
     pub replaced: Vec<Pid>,
     /// Whether it also stops the clients for seconds, so that what they send is late.
@@ -44,11 +44,7 @@ impl World {
 
     /// Whether the promises still hold if this node loses what it has.
     pub fn may_lose_data(&mut self, node: NodeId) -> bool {
-        let mut mates = self.mates(node);
-        let is_spared = !mates.is_empty() || self.layout().seat_of(node).is_none();
-        // The heirs of a group take over from its seats.
-        let heirs = self.dissolving.map_or(&[][..], |group| &self.layout().groups[group].copies);
-        mates.extend(heirs.iter().filter(|&&heir| heir != node && heirs.contains(&node)));
+        let mates = self.mates(node);
         let is_whole = |&mate: &NodeId| {
             let has_healed = match self.machine(mate).harm {
                 None => true,
@@ -58,7 +54,7 @@ impl World {
             self.machine(mate).harm.take_if(|_| has_healed);
             has_healed
         };
-        mates.iter().all(is_whole) && is_spared
+        mates.iter().all(is_whole) && (!mates.is_empty() || self.layout().seat_of(node).is_none())
     }
 
     /// Gives a node that does not run an empty disk, or an earlier state of its own.
@@ -84,8 +80,7 @@ impl World {
     pub fn out_of_touch(&self) -> BTreeSet<(usize, usize)> {
         let runs =
             |it: &Machine| it.pid.and_then(|pid| self.processes.get(&pid)).is_some_and(|it| !it.is_paused);
-        let machines = || self.layout().members().filter_map(|id| self.machines.get(usize::from(id.0)));
-        let pairs = machines().flat_map(|one| machines().map(move |other| (one, other)));
+        let pairs = self.machines.iter().flat_map(|one| self.machines.iter().map(move |other| (one, other)));
         pairs
             .filter(|(one, other)| !runs(one) || self.network.blocked.contains(&(one.site, other.site)))
             .map(|(one, other)| (self.network.regions[one.site], self.network.regions[other.site]))
@@ -250,8 +245,7 @@ impl Nemesis {
 
     /// One change at a time, as an admin would make them, but with no regard for the faults.
     fn change_layout(&mut self, world: &mut World) -> Result<()> {
-        if world.dissolving.is_some() || self.changing_layout.as_ref().is_some_and(|task| !task.is_finished())
-        {
+        if self.changing_layout.as_ref().is_some_and(|task| !task.is_finished()) {
             return Ok(());
         }
         self.finish_layout(world)?;
@@ -280,22 +274,17 @@ impl Nemesis {
             layout.nodes[usize::from(node.0)].shards =
                 std::mem::replace(&mut layout.nodes[usize::from(other.0)].shards, shards);
         }
-        self.changing_layout = Some(self.propose(world, layout)?);
-        Ok(())
-    }
-
-    pub fn propose(&self, world: &mut World, layout: Layout) -> Result<JoinHandle<Result<()>>> {
         let (signed, admin) = (layout.sign(&world.admin), self.admin.clone());
         world.layouts.push(signed.clone());
-        let task = world.spawn(0, async move {
+        self.changing_layout = Some(world.spawn(0, async move {
             // A disk that is full or failing refuses the change, and the admin tries again.
             while let Err(error) = admin.set_layout(signed.clone()).await {
                 anyhow::ensure!(error.retryable() || error.code == ogv_core::Code::Io, error);
                 tokio::time::sleep(Duration::from_millis(200)).await;
             }
             Ok(())
-        });
-        world.add_machines().map(|()| task)
+        }));
+        world.add_machines()
     }
 
     fn finish_layout(&mut self, world: &mut World) -> Result<()> {
@@ -313,7 +302,7 @@ impl Nemesis {
         self.replaced.drain(..).for_each(|pid| drop(world.processes.remove(&pid)));
         if world.rng.gen_bool(0.2) {
             let node = world.any_node();
-            world.blackout(world.layout().members().collect(), node)?;
+            world.blackout(world.layout().ids().collect(), node)?;
         }
         Ok(())
     }

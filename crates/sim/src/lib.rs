@@ -5,7 +5,6 @@
 
 mod agent;
 mod check;
-mod dissolve;
 mod faults;
 mod history;
 mod looking;
@@ -64,38 +63,27 @@ pub fn placement(seed: u64) -> Placement {
     World::new(seed).layout().placement
 }
 
-/// Work of an admin's that goes on amid the faults. It restarts nodes and mends faults, which may hide a bug. So it has a
-/// run of its own, after the seed's plain one.
-#[derive(Clone, Copy, PartialEq)]
-enum Chore {
-    Upgrade,
-    Dissolve,
-}
-
 /// Runs one seed on this thread, which must not be inside a Tokio runtime.
+///
+/// An upgrade restarts nodes and mends faults, which may hide a bug. So it has a run of its own, after the plain one.
 pub fn run(seed: u64, cast: Cast) -> Run {
     let world = World::new(seed);
-    let chores = [
-        (Chore::Upgrade, upgrade::is_drawn(&world), &["upgrades"][..]),
-        (Chore::Dissolve, dissolve::is_drawn(&world), &["dissolves", "removals"]),
-    ];
-    let mut run = run_in(world, cast, None);
-    for (chore, _, counted) in chores.into_iter().filter(|(_, is_drawn, _)| *is_drawn) {
-        if run.broken.is_none() {
-            let mut again = run_in(World::new(seed), cast, Some(chore));
-            again.counts.0.retain(|what, _| counted.contains(what));
-            run.counts.merge(&again.counts);
-            run.story.extend([format!("and again, with {}:", counted[0])].into_iter().chain(again.story));
-            (run.broken, run.trace) = (again.broken, run.trace.rotate_left(1) ^ again.trace);
-        }
+    let has_upgrade = upgrade::is_drawn(&world);
+    let mut run = run_in(world, cast, false);
+    if has_upgrade && run.broken.is_none() {
+        let mut again = run_in(World::new(seed), cast, true);
+        again.counts.0.retain(|what, _| *what == "upgrades");
+        run.counts.merge(&again.counts);
+        run.story.extend(["and again, with an upgrade:".to_owned()].into_iter().chain(again.story));
+        (run.broken, run.trace) = (again.broken, run.trace.rotate_left(1) ^ again.trace);
     }
     run
 }
 
-fn run_in(mut world: World, cast: Cast, chore: Option<Chore>) -> Run {
+fn run_in(mut world: World, cast: Cast, has_upgrade: bool) -> Run {
     let panics = panics::Watch::new();
     let outcome = catch_unwind(AssertUnwindSafe(|| {
-        scenario::play(&mut world, cast, chore).and_then(|packs| check::promises(&world, &packs))
+        scenario::play(&mut world, cast, has_upgrade).and_then(|packs| check::promises(&world, &packs))
     }));
     let outcome = outcome.unwrap_or_else(|_| Ok(Counts::default()));
     let broken = panics.first().or_else(|| outcome.as_ref().err().map(|cause| format!("{cause:#}")));

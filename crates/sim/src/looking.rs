@@ -15,17 +15,12 @@ use crate::history::History;
 /// A complete answer, with the number of acknowledgements that any client had been given before it was asked for.
 pub type Look = (usize, Token);
 
-pub fn any_member(client: &Client, rng: &mut StdRng) -> NodeId {
-    let members = Vec::from_iter(client.cluster().layout().layout.members());
-    members[usize::from(rng.gen_range(0..members.len() as u16))]
-}
-
 pub async fn keep_looking(admin: Client, history: Arc<Mutex<History>>, mut rng: StdRng) -> Result<Vec<Look>> {
     let mut looks = Vec::new();
     while !history.lock().is_closing {
         // A new session, so that only the cluster says what there is.
         let client = admin.cluster().client_for(admin.signer().key.clone(), admin.signer().author);
-        let node = any_member(&admin, &mut rng);
+        let node = NodeId(rng.gen_range(0..admin.cluster().layout().layout.nodes.len() as u16));
         let client = client.on_node(node).without_retries().with_timeout(Duration::from_millis(700));
         let before = history.lock().acks.len();
         looks.extend(client.everything().await.map(|token| (before, token)));

@@ -56,7 +56,6 @@ impl World {
         let alarms = self.status(node).map(|status| status.alarms.concat()).unwrap_or_default();
         alarms.contains("began on empty disks")
             || alarms.contains("not marked as new") && self.may_found(node)
-            || self.is_awaited_as_heir(node)
     }
 
     /// Whether its group has never had a pack, and has too few marked disks to begin.

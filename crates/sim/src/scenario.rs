@@ -25,13 +25,13 @@ use crate::process::Time;
 use crate::reviewer::{self, Reviewer};
 use crate::user::{FIRST_FILES, LIST, User};
 use crate::world::{PATIENCE, World};
-use crate::{Cast, Chore, looking};
+use crate::{Cast, looking};
 
 /// Long enough for the nodes to void every claim whose driver has gone.
 const IDLE: Time = 8000;
 
 /// Gives the packs that the healed cluster has.
-pub fn play(world: &mut World, cast: Cast, chore: Option<Chore>) -> Result<Vec<Pack>> {
+pub fn play(world: &mut World, cast: Cast, has_upgrade: bool) -> Result<Vec<Pack>> {
     // At level 0 nodes hold nothing back and sign nothing, so all that the untidy send contends.
     let (level, nonce) = match cast {
         Cast::Untidy => (Level::FORMAT_1, 0),
@@ -81,10 +81,8 @@ pub fn play(world: &mut World, cast: Cast, chore: Option<Chore>) -> Result<Vec<P
     world.run_for(calm);
     nemesis.strike(world)?;
     world.perhaps_overload(&keys);
-    match chore {
-        Some(Chore::Upgrade) => nemesis.upgrade(world)?,
-        Some(Chore::Dissolve) => nemesis.dissolve(world)?,
-        None => {}
+    if has_upgrade {
+        nemesis.upgrade(world)?;
     }
     if cast != Cast::Untidy {
         world.perhaps_cut_for_long()?;
@@ -191,7 +189,7 @@ fn hire(world: &mut World, admins: &[Client], cast: Cast) -> Result<Vec<Agent>> 
 /// Reads everything from the healed cluster, and checks the whole history against it.
 fn audit(world: &mut World, admin: Client, cast: Cast, looks: &[looking::Look]) -> Result<Vec<Pack>> {
     let history = world.history.clone();
-    let nodes: Vec<_> = world.layout().members().collect();
+    let nodes: Vec<_> = world.layout().ids().collect();
     let auditing = world.spawn(0, async move {
         // A new session, so that only the cluster says what there is.
         let client = admin.cluster().client_for(admin.signer().key.clone(), admin.signer().author);
@@ -247,7 +245,7 @@ fn audit(world: &mut World, admin: Client, cast: Cast, looks: &[looking::Look]) 
     let packs = world.finish("reading the healed cluster", auditing)?;
     looking::check(looks, &packs, &world.history.lock())?;
     world.history.lock().counts.add("complete answers to latest", looks.len());
-    for node in Vec::from_iter(world.layout().members()) {
+    for node in world.layout().ids() {
         world.check_alarms(node)?;
         let alarms = world.status(node).map(|status| status.alarms).unwrap_or_default();
         ensure!(!alarms.iter().any(|it| it.contains("no holder")), "Saved: node {} says {alarms:?}", node.0);

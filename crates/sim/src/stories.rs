@@ -2,7 +2,6 @@
 
 mod budgets;
 mod claims;
-mod dissolves;
 mod doubts;
 mod feeds;
 mod late;

@@ -58,8 +58,6 @@ pub struct World {
     /// The regions whose nodes start on the next release.
     pub upgraded: BTreeSet<usize>,
     pub marking: Marking,
-    /// The group that is being dissolved, or has been.
-    pub dissolving: Option<usize>,
     pub sound_disk: DiskFaults,
     pub history: Arc<Mutex<History>>,
     pub story: Vec<String>,
@@ -163,7 +161,6 @@ impl World {
             tuning,
             upgraded: BTreeSet::new(),
             marking: Marking::default(),
-            dissolving: None,
             sound_disk: DiskFaults {
                 slowest_sync: Duration::from_millis(slowest_sync),
                 ..DiskFaults::default()
@@ -203,9 +200,7 @@ impl World {
 
     /// Gives the layout's new nodes their machines, and starts them.
     pub fn add_machines(&mut self) -> Result<()> {
-        for node in
-            Vec::from_iter(self.layout().members().filter(|id| usize::from(id.0) >= self.machines.len()))
-        {
+        for node in self.layout().ids().skip(self.machines.len()) {
             let region = self.layout().regions().iter().position(|it| *it == self.layout().node(node).region);
             let site = self.new_site(region.expect("a node is in a region"));
             let (disk, backup) = (MemoryDisk::new(self.rng.r#gen()), unmarked_disk(self.rng.r#gen()));
@@ -223,11 +218,8 @@ impl World {
         Ok(())
     }
 
-    /// Starts a node unless it runs or is removed. Its configuration may hold any layout that knows of it.
+    /// Starts a node unless it runs. Its configuration may hold any layout that knows of it.
     pub fn start(&mut self, id: NodeId) -> Result<()> {
-        if self.layout().node(id).is_removed() {
-            return Ok(());
-        }
         let Machine { site, pid: None, disk, .. } = self.machine(id) else { return Ok(()) };
         let (site, disk) = (*site, disk.clone());
         let is_new_disk = is_marked(&disk);
@@ -368,7 +360,7 @@ impl World {
         futures::executor::block_on(task)?.map_err(|cause| cause.context(what.to_owned()))
     }
 
-    pub fn describe_nodes(&self) -> String {
+    fn describe_nodes(&self) -> String {
         let describe = |NodeStatus { node, health, layout_version, cut, lag, alarms, .. }| {
             let cut: Vec<_> = ogv_core::Cut::iter(&cut).map(|last| (last.stream, last.number)).collect();
             format!("\n  node {}: {health:?}, layout {layout_version}, lag {lag}, {cut:?} {alarms:?}", node.0)

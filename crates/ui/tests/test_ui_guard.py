@@ -14,7 +14,6 @@ CALLS = [
     "file",
     "lines",
     "activity",
-    "top",
     "history",
     "operation",
     "conflicts",

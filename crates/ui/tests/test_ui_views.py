@@ -72,7 +72,7 @@ def test_activity_and_history_show_new_operations(page, cluster, copy, scope):
     for number in range(4):
         busy.land({"hot": b"%d\n" % number}, f"Count to {number}")
     expect(page.locator(".feed .subject").first).to_have_text("Count to 3")
-    expect(page.locator(".hot .rank", has_text=f"{scope}/hot").locator(".number")).to_have_text("4")
+    expect(page.locator(".rank", has_text=f"{scope}/hot").locator(".number")).to_have_text("4")
     operations = page.locator("a.stat", has_text="Operations").locator("strong")
     expect(operations).to_have_text(f"{cluster.json('digest')['operations']:,}")
 

@@ -345,7 +345,7 @@ class Wire:
     def __init__(self, key):
         context, log = ssl.create_default_context(cafile=key.cluster.ca), tempfile.mktemp(dir=ROOT)
         context.check_hostname, context.keylog_filename = False, log
-        context.set_alpn_protocols(["ogv/0.6"])
+        context.set_alpn_protocols(["ogv/0.7"])
         host, port = key.address.split(":")
         self.socket = context.wrap_socket(socket.create_connection((host, int(port)), timeout=30))
         self.key, self.input, self.number = key, self.socket.makefile("rb"), 0

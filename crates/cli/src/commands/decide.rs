@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context as _, Result};
 use bytes::Bytes;
 use futures::TryFutureExt;
-use ogv_client::{Choice, Client, Grain, Plan, Seen, Sight};
+use ogv_client::{Choice, Client, Plan, Seen, Sight};
 use ogv_core::{Code, Error, error, fail};
 use ogv_workdir::own_markers;
 
@@ -23,16 +23,12 @@ use crate::options::{BranchArgs, LabelArgs};
 #[command(after_help = "Examples:
   ogv decide 7c41 --keep 3fa9
   ogv decide 7c41 --all
-  ogv decide 7c41 --merge --dry-run
   ogv decide 7c41 --tool 'meld \"$OURS\" \"$BASE\" \"$THEIRS\" -o \"$MERGED\"'")]
 pub struct Args {
     /// The conflict's id, or the start of it
     id: String,
     #[command(flatten)]
     how: How,
-    /// Print the diff that it would make, and save nothing
-    #[arg(long)]
-    dry_run: bool,
     /// Why
     #[arg(short, long)]
     message: Option<String>,
@@ -57,9 +53,6 @@ struct How {
     /// Keep every contender's lines, each block whole
     #[arg(long)]
     all: bool,
-    /// Merge the contenders' changes if they only touch; refuse if two change one line, or add lines at one place
-    #[arg(long)]
-    merge: bool,
     /// Drop every held contender, and leave the tree as it is
     #[arg(long)]
     drop: bool,
@@ -77,13 +70,12 @@ struct How {
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let client = args.on.aim(cx.connect_latest().await?.with_labels(args.labels.map()), cx)?;
     client.observe(&args.after.as_deref().map(str::parse).transpose()?.unwrap_or_default())?;
-    let How { keep, all, merge, drop, file, files, tool } = &args.how;
+    let How { keep, all, drop, file, files, tool } = &args.how;
     let merged = file.as_deref().map(read).transpose()?;
     let mut choice = match (keep, &merged, tool) {
         (Some(name), ..) => Choice::Keep(name.clone()),
         (_, Some(merged), _) => Choice::File(merged.clone()),
         (.., Some(command)) => Choice::Tool(merge_tool::of(command)),
-        _ if *merge => Choice::Merge(Grain::Lines),
         _ if *drop => Choice::Drop,
         _ if files.is_some() => Choice::Files(Default::default()),
         _ => Choice::All,
@@ -106,12 +98,8 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         }
         plan(&client, &seen, choice, &args, cx).await
     };
-    if args.dry_run {
-        let (foreseen, differences) = client.preview(plan.await.map_err(in_our_words)?).await?;
-        return cx.print_previewed(&foreseen, &differences);
-    }
     let request = (
-        if *merge { "decide --merge" } else { "decide" },
+        "decide",
         &args.id,
         &args.at,
         keep,

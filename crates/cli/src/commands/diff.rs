@@ -3,7 +3,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use bytes::Bytes;
-use ogv_client::{Difference, Snapshot};
+use ogv_client::Snapshot;
 use ogv_core::api::{Changed, Content};
 use ogv_core::{FileId, RepoPath};
 use ogv_workdir::Change;
@@ -74,7 +74,13 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     }
     let mut out = cx.paged();
     if cx.json {
-        let each = |file| patch::as_json(file, args.stat);
+        let each = |file: &FileDiff| {
+            let details = match args.stat.then(|| file.counts()) {
+                Some(counts) => json!({"added": counts.map(|it| it[0]), "removed": counts.map(|it| it[1])}),
+                None => json!({"patch": String::from_utf8_lossy(&file.patch())}),
+            };
+            joined(file.names().json(), details)
+        };
         let state = state.map(|state| json!({"state": state})).unwrap_or_default();
         out.json(&joined(json!({"files": Vec::from_iter(files.iter().map(each))}), state))?;
     } else if args.stat {
@@ -125,14 +131,19 @@ async fn between(from: &Snapshot, to: &Snapshot, mut scopes: Vec<RepoPath>) -> R
     let (old, new) = futures::try_join!(from.contents(&old), to.contents(&new))?;
     let (mut old, mut new, mut files) = (old.into_iter(), new.into_iter(), Vec::new());
     for Changed { before, after, .. } in changed.into_values() {
-        let before = before.and_then(|entry| Some((entry, old.next()?)));
-        let file =
-            Difference { before, after: after.and_then(|entry| Some((entry, new.next()?))) }.by_lines();
-        if file.texts.is_some() || file.before != file.after {
-            files.push(file);
+        let contents = [before.as_ref().and_then(|_| old.next()), after.as_ref().and_then(|_| new.next())];
+        let differ = match &contents {
+            [Some(Content::Blob(old)), Some(Content::Blob(new))] => old.hash != new.hash,
+            [old, new] => old != new,
+        };
+        if differ || before != after {
+            let texts = differ.then(|| contents.map(|content| content.map_or(Some(Bytes::new()), text)));
+            files.push(FileDiff { before, after, texts });
         }
     }
-    files.sort_by(|a, b| (&a.entry().path, a.after.is_some()).cmp(&(&b.entry().path, b.after.is_some())));
+    files.sort_by(|a, b| {
+        (&a.names().entry().path, a.after.is_some()).cmp(&(&b.names().entry().path, b.after.is_some()))
+    });
     Ok(files)
 }
 

@@ -2,13 +2,13 @@ use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Context as _, Result};
-use ogv_client::{Client, Rotation};
+use ogv_client::Client;
 use ogv_core::api::{Ack, Author, KeyFacts, Whose};
 use ogv_core::{Grant, Kind, Limits, OpId, PublicKey};
 use serde_json::json;
 
 use crate::context::Context;
-use crate::describe::{count, fixed_time, joined, time};
+use crate::describe::{count, time};
 use crate::output::{Safe, style};
 
 /// Make, grant, revoke and list keys
@@ -50,20 +50,6 @@ enum Command {
         #[arg(long, value_name = "WHO", conflicts_with = "public")]
         sponsor: Option<String>,
     },
-    /// Move a person's agents and rules to their new key, and revoke the old one
-    ///
-    /// An admin first grants the new key with `--replaces OLD`. Sign this with the new key. It lists what it has left, and can
-    /// be run again.
-    Rotate {
-        /// The old key, six or more of its first digits, or the person's name
-        old: String,
-        /// For a stolen key: move only the agents that it granted before this time [default: when the new key was granted]
-        #[arg(long, value_name = "TIME", value_parser = fixed_time)]
-        before: Option<u64>,
-        /// The old key's file, with which someone who is no admin revokes it
-        #[arg(long, value_name = "FILE")]
-        old_key: Option<PathBuf>,
-    },
     /// List the grants
     List {
         /// Only this person's agents
@@ -103,16 +89,12 @@ struct Rights {
     /// This agent may grant keys to other agents, with no more rights than its own
     #[arg(long, requires = "agent")]
     can_grant: bool,
-    /// It is this person's new key, which may take over the old one's agents by `ogv key rotate`
-    #[arg(long, value_name = "OLD", conflicts_with = "agent")]
-    #[serde(skip)]
-    replaces: Option<String>,
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     match args.command {
         Command::New { file, rights } => {
-            let client = rights.granter(cx).await?;
+            let client = cx.connect().await?;
             let limits = rights.limits(&client, cx)?;
             let making = async |client: &Client| client.new_key(&file, |key| rights.of(key), limits).await;
             let request = ("key new", std::path::absolute(&file)?.into_os_string(), &rights);
@@ -120,7 +102,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             print_grant(&client, key, op, &rights.name, cx)
         }
         Command::Grant { key, rights } => {
-            let client = rights.granter(cx).await?;
+            let client = cx.connect().await?;
             print_grant(
                 &client,
                 key,
@@ -133,10 +115,6 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         Command::Revoke { sponsor, .. } => {
             revoke_agents(&cx.connect_latest().await?, &sponsor.unwrap_or_default(), cx).await
         }
-        Command::Rotate { old, before, old_key } => {
-            let old_secret = old_key.as_deref().map(ogv_client::read_key).transpose()?;
-            rotate(Rotation { old, before, old_secret }, cx).await
-        }
         Command::List { sponsor } => list(&cx.connect_latest().await?, sponsor, cx).await,
         Command::Show => {
             let key = cx.secret_key()?.public();
@@ -146,13 +124,6 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
 }
 
 impl Rights {
-    async fn granter(&self, cx: &Context) -> Result<Client> {
-        match &self.replaces {
-            Some(old) => Ok(cx.connect_latest().await?.granting_in_place_of(old).await?),
-            None => cx.connect().await,
-        }
-    }
-
     fn limits(&self, client: &Client, cx: &Context) -> Result<Limits> {
         let end = |text: &str| {
             let span: jiff::Span =
@@ -203,26 +174,6 @@ async fn revoke_agents(client: &Client, sponsor: &str, cx: &Context) -> Result<(
     })
 }
 
-async fn rotate(asked: Rotation, cx: &Context) -> Result<()> {
-    let client = cx.connect().await?;
-    let done =
-        cx.repeatable(&client, &("key rotate", &asked.old), async |it| it.rotate_key(&asked).await).await?;
-    cx.print(&joined(json!(done), json!({"token": client.token().to_string()})), |out| {
-        writeln!(
-            out,
-            "The key {} has {} of {}.",
-            done.new.short(),
-            count(done.regranted.len(), "agent"),
-            done.old.short()
-        )?;
-        done.rules.iter().try_for_each(|rule| writeln!(out, "The rule for {} names it.", Safe::new(rule)))?;
-        if done.revoked {
-            writeln!(out, "The old key is revoked.")?;
-        }
-        super::repair::write_left(out, &done.left)
-    })
-}
-
 async fn list(client: &Client, sponsor: Option<String>, cx: &Context) -> Result<()> {
     let whose = match sponsor {
         Some(sponsor) => Whose::AgentsOf(client.sponsor_named(&sponsor).await?),
@@ -233,17 +184,17 @@ async fn list(client: &Client, sponsor: Option<String>, cx: &Context) -> Result<
     let paths = |limits: &Limits| {
         limits.write.as_ref().map(|all| Vec::from_iter(all.iter().map(ToString::to_string)))
     };
-    let described = keys.iter().filter(|_| cx.json).map(|KeyFacts { author, limits, replaces, .. }| {
+    let described = keys.iter().filter(|_| cx.json).map(|KeyFacts { author, limits, .. }| {
         let Author { id, grant, sponsor, revoked } = author;
         json!({
             "key": grant.key, "name": grant.name, "kind": grant.kind, "admin": grant.admin,
             "vouch": grant.vouch, "sponsor": sponsor, "revoked": revoked, "op": id,
             "write": paths(limits), "expires": limits.expires, "expired": limits.has_expired(now),
-            "can_grant": limits.can_grant, "branches_only": limits.branches_only, "replaces": replaces,
+            "can_grant": limits.can_grant, "branches_only": limits.branches_only,
         })
     });
     cx.print(&json!({"keys": Vec::from_iter(described)}), |out| {
-        for KeyFacts { author: Author { grant, sponsor, revoked, .. }, limits, replaces, .. } in &keys {
+        for KeyFacts { author: Author { grant, sponsor, revoked, .. }, limits, .. } in &keys {
             let (key, name) = (out.palette.paint(style::ID, grant.key.short()), Safe::new(&grant.name));
             let mut words = vec![match sponsor {
                 Some(sponsor) => format!("agent of {sponsor}"),
@@ -263,7 +214,6 @@ async fn list(client: &Client, sponsor: Option<String>, cx: &Context) -> Result<
             }));
             let tense = if limits.has_expired(now) { "expired" } else { "expires" };
             words.extend(limits.expires.map(|end| format!("{tense} {}", time(end))));
-            words.extend(replaces.map(|old| format!("replaces {}", old.short())));
             words.extend(revoked.then(|| "revoked".into()));
             writeln!(out, "{key}  {name:24} {}", Safe::new(&words.join(", ")))?;
         }

@@ -133,8 +133,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     if args.dry_run {
         cx.print_foreseen(&landed)?
     } else {
-        let there = client.following(copy.branch().unwrap_or(ogv_client::MAIN))?;
-        cx.print_landed_by(&there, &landed).await?;
+        cx.print_landed(&landed)?;
         tell_of(&changes);
     }
     if landed.saved && landed.held {

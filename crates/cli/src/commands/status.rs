@@ -118,7 +118,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         hint(format!("conflicts were not checked: {cause:#}"));
     } else if let Some((first, _)) = fates.contested.first() {
         let whose = if branch == MAIN { " --mine" } else { "" };
-        hint(format!("see the sides with `ogv conflicts{whose}`, then run `{}`", deciding(first, false)));
+        hint(format!("see the sides with `ogv conflicts{whose}`, then run `{}`", deciding(first)));
     }
     Ok(())
 }

@@ -119,28 +119,6 @@ def test_a_conflict_over_lines(story, how, result, lost):
     assert (story.credited(story.f), story.me.conflicts(story.scope)) == (f"top {result} mid x y z end", [])
 
 
-@every_writer
-def test_a_dry_run_gives_a_decisions_diff_and_saves_nothing(story):
-    story.lands("bob", {story.f: lines("top low mid x y z end")})
-    assert story.me.land({story.f: lines("top off high x y z end")}).held
-    conflict = story.only_conflict()
-    diffs = {keep: story.me.preview(conflict, keep) for keep in ("me", "tree", "lines")}
-    assert diffs == {"me": "-low -mid +off +high", "tree": "", "lines": "-mid +high"}
-    assert story.credited(story.f) == "top low@bob mid x y z end"
-    assert not story.me.decide(conflict, keep="lines").held
-    assert (story.credited(story.f), story.me.conflicts(story.scope)) == ("top low@bob high@me x y z end", [])
-
-
-@every_writer
-def test_a_merge_by_lines_refuses_two_changes_of_one_line(story):
-    story.contest()
-    conflict = story.only_conflict()
-    for decide in (story.me.preview, story.me.decide):
-        with pytest.raises(Refused, match="ambiguous"):
-            decide(conflict, "lines")
-    assert story.only_conflict()[:-1] == conflict[:-1]
-
-
 @every_way
 def test_two_insertions_suggest_keeping_all(story):
     story.lands("bob", {story.g: lines("one two his")})

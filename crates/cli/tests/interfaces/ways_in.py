@@ -35,14 +35,6 @@ def result(found):
     return Result(found.get("op") or None, found["held"], {each["path"] for each in found["left"]}, lost)
 
 
-FLAGS = {"all": ["--all"], "tree": ["--drop"], "lines": ["--merge"]}
-
-
-def changed_lines(diff):
-    """Those that it removes and adds, each with its sign."""
-    return " ".join(re.findall(r"^[-+]\w+$", diff, re.MULTILINE))
-
-
 def added(side):
     old = side["base"].splitlines()
     return "".join(f"{line}\n" for line in side["text"].splitlines() if line not in old)
@@ -106,14 +98,12 @@ class CommandLine:
         return conflict(listing["conflicts"][0], listing["token"])
 
     def decide(self, seen, keep=None, text=None):
-        how = ["--file", "-"] if keep is None else FLAGS.get(keep, ["--keep", keep])
-        return result(self.run("decide", seen.id, "--at", seen.handle, *how, text=text))
-
-    def preview(self, seen, keep):
-        found = self.run(
-            "decide", seen.id, "--at", seen.handle, *FLAGS.get(keep, ["--keep", keep]), "--dry-run"
+        how = (
+            ["--file", "-"]
+            if keep is None
+            else {"all": ["--all"], "tree": ["--drop"]}.get(keep, ["--keep", keep])
         )
-        return changed_lines("".join(each["patch"] for each in found["diff"]))
+        return result(self.run("decide", seen.id, "--at", seen.handle, *how, text=text))
 
     def merge_files(self, seen, files):
         for path, text in files.items():
@@ -203,18 +193,10 @@ class Python:
         found = self.call("conflict", id)
         return conflict(asdict(found), found)
 
-    def choice(self, keep, text=None):
-        how = {"content": text} if keep is None else {"keep": keep}
-        return {"all": {"keep_all": True}, "tree": {"drop": True}, "lines": {"merge_lines": True}}.get(
-            keep, how
-        )
-
     def decide(self, seen, keep=None, text=None):
-        return result(asdict(self.call("decide", seen.handle, **self.choice(keep, text))))
-
-    def preview(self, seen, keep):
-        found = self.call("decide", seen.handle, **self.choice(keep), dry_run=True)
-        return changed_lines("".join(each.patch for each in found.diff))
+        how = {"content": text} if keep is None else {"keep": keep}
+        how = {"all": {"keep_all": True}, "tree": {"drop": True}}.get(keep, how)
+        return result(asdict(self.call("decide", seen.handle, **how)))
 
     def merge_files(self, seen, files):
         self.call("decide", seen.handle, content=files)
@@ -345,19 +327,13 @@ class Http:
         found = self.call("conflict", id=id)
         return conflict(found, found)
 
-    def choice(self, seen, keep, text=None):
-        how = {"text": text} if keep is None else {"keep": keep}
-        how = {"all": {"all": True}, "tree": {"drop": True}, "lines": {"merge_lines": True}}.get(keep, how)
-        found = seen.handle
-        return [{"file": found["file"], "at": found["token"], "decide": {"conflict": found["id"], **how}}]
-
     def decide(self, seen, keep=None, text=None):
-        return self.post(change=self.choice(seen, keep, text))
-
-    def preview(self, seen, keep):
-        draft = self.call("drafts", {"message": "Look", "change": self.choice(seen, keep), "dry_run": True})
-        assert draft["operations"] == []
-        return changed_lines("".join(each["patch"] for each in draft["diff"]))
+        how = {"text": text} if keep is None else {"keep": keep}
+        how = {"all": {"all": True}, "tree": {"drop": True}}.get(keep, how)
+        found = seen.handle
+        return self.post(
+            change=[{"file": found["file"], "at": found["token"], "decide": {"conflict": found["id"], **how}}]
+        )
 
     def merge_files(self, seen, files):
         self.post(
@@ -507,10 +483,6 @@ class Mcp:
             version = re.search(r"version (\w+)", self.call("read", path=seen.paths[0]))[1]
         how = {"content": text, "version": version} if keep is None else {"keep": keep}
         return self.save("decide", id=seen.id, state=seen.handle, **how)
-
-    def preview(self, seen, keep):
-        how = {"id": seen.id, "state": seen.handle, "keep": keep}
-        return changed_lines(self.call("decide", message="Look", **how, dry_run=True))
 
     def replace(self, seen, old, new):
         self.save("decide", id=seen.id, state=seen.handle, old=old, new=new)

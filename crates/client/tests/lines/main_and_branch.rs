@@ -76,13 +76,8 @@ impl Story<'_> {
         let [conflict] = &held.met[..] else { return End::NoConflict };
         let (decider, choice) = (client('C').await, if self.keeps_all { Choice::All } else { keep("B") });
         let sides = decider.sides(&conflict.seen).await.unwrap();
-        let previewed =
-            async { decider.preview(decider.plan_decision(&sides.seen, choice.clone()).await?).await };
-        let (previewed, before) = (previewed.await, decider.snapshot().await.unwrap());
         match decider.choose(&sides.seen, choice, "").await {
             Ok(decided) => {
-                let made = decider.differences_from(&before, Default::default()).await.unwrap();
-                assert_eq!(previewed.unwrap().1, made, "{self:?}");
                 let views = read(&client('C').await).await;
                 let texts = views.iter().take(self.base.split('|').count());
                 let texts =

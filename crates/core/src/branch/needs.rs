@@ -14,7 +14,7 @@ use crate::{Code, Error, Hash, OpId, PublicKey, RepoPath};
 pub enum Need {
     /// It starts from a tag, so it is never merged.
     ReleaseLine,
-    /// An author's key is revoked.
+    /// An author's key is revoked or has expired.
     KeyInForce {
         author: String,
     },
@@ -295,12 +295,6 @@ impl OpenBranch {
         last.into_values()
     }
 
-    /// Whether a key that has replaced an author's has approved this state, and so answers for that work.
-    pub fn is_adopted(&self, author: &Signatory) -> bool {
-        self.verdicts()
-            .any(|it| it.what.approves && it.by.is_in_force && it.by.replaces.contains(&author.key))
-    }
-
     /// What it lacks, apart from fitting main and from [rights](Self::rights_needed). `changed` has the old and new path of each
     /// file that it changes. `has_passed` says whether a rule's test of some name [counts](Protect::passes), and `brings`
     /// whether it brings lines of some [credited](Self::credited) grant into a rule's paths.
@@ -312,7 +306,7 @@ impl OpenBranch {
         brings: impl Fn(&Protect, OpId) -> bool,
     ) -> Vec<Need> {
         let mut needs = Vec::from_iter(self.tag.map(|_| Need::ReleaseLine));
-        let ended = self.authors.iter().filter(|it| it.is_revoked && !self.is_adopted(it));
+        let ended = self.authors.iter().filter(|it| !it.is_in_force);
         let mut found = Vec::from_iter(ended.map(|it| Need::KeyInForce { author: it.name.clone() }));
         for rule in rules {
             let Some(path) = rule.met_by(changed) else { continue };

@@ -146,9 +146,7 @@ fn signatory(name: &str) -> Signatory {
         admin: false,
         limits,
         is_in_force: name != "gone",
-        is_revoked: name == "gone",
         sponsors,
-        replaces: Vec::new(),
     }
 }
 

@@ -40,15 +40,6 @@ pub fn view_after(view: &FileView, sealed: &Sealed) -> Result<FileView> {
     Ok(next)
 }
 
-/// The same for edits that are not signed, and that copy only lines which stand.
-pub fn view_after_edits(view: &FileView, edits: &[Edit]) -> Result<FileView> {
-    let mut next = view.clone();
-    for (index, edit) in (0..).zip(edits) {
-        apply_from(&mut next, crate::predict::source(EditId { index, ..EditId::default() }), edit)?;
-    }
-    Ok(next)
-}
-
 /// Applies one edit to the view of its whole file. If it does not fit, the view is unchanged.
 pub fn apply_signed(view: &mut FileView, signed: &Signed, index: u32) -> Result<()> {
     apply_from(view, source_of(signed, index), &signed.op.edits()[index as usize])

@@ -15,7 +15,7 @@ use crate::plan::undos::Undos;
 use crate::{Draft, Earlier, Loss, Undone, Unsettled, adopter, first_writers, outlived, trace_joined};
 
 /// The chosen operations, and what they touch.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct Chosen {
     /// Each with the change that it is a part of.
     pub ops: Undone,

@@ -8,7 +8,6 @@ pub(crate) mod line_starts;
 pub(crate) mod markers;
 pub(crate) mod merge;
 pub(crate) mod moved_records;
-pub(crate) mod patch;
 pub(crate) mod renames;
 pub(crate) mod replacement;
 pub(crate) mod sieve;

@@ -133,7 +133,8 @@ impl Agreement {
             self.membership.level_layouts(seat, vote.layout_version).await;
             Some((seat, vote))
         };
-        let mut seats = Vec::from_iter(layout.voters().map(|id| (id, None)));
+        let mut seats =
+            Vec::from_iter(layout.groups.iter().flat_map(|group| group.seats.iter().map(|&id| (id, None))));
         let mut taken = BTreeMap::<NodeId, Vote>::new();
         for _pass in 0..2 {
             let processes = BTreeMap::from_iter(seats);

@@ -79,12 +79,12 @@ pub enum Mover {
 pub fn is_quorum(layout: &Layout, mover: Mover, agree: impl Fn(NodeId) -> bool) -> bool {
     let has_majority =
         |group: &Group| group.seats.iter().filter(|&&id| agree(id)).count() >= group.majority();
-    let are_most_groups = are_most(layout.voting_groups().map(has_majority).collect());
+    let are_most_groups = are_most(layout.groups.iter().map(has_majority).collect());
     if layout.placement == Placement::Global || mover == Mover::Node && !are_most_groups {
         return are_most_groups;
     }
     let votes_in = |region: String| {
-        let own = layout.voting_groups().filter(|group| layout.node(group.seats[0]).region == region);
+        let own = layout.groups.iter().filter(|group| layout.node(group.seats[0]).region == region);
         Vec::from_iter(own.map(has_majority))
     };
     let mut regions =

@@ -36,13 +36,13 @@ impl Membership {
         let is_forced = layout.layout.is_forced_on(self.peers.topology().layout());
         self.follow(layout.clone()).await?;
         let (call, topology) = (Pact::PutLayout(Box::new(layout)).into(), self.peers.topology());
-        let groups = Vec::from_iter(topology.layout().voting_groups());
+        let groups = &topology.layout().groups;
         let tell = async |&seat: &NodeId| self.peers.call_within::<()>(PATIENCE, seat, &call).await.is_ok();
         let told = join_all(groups.iter().map(|group| join_all(group.seats.iter().map(tell)))).await;
         // On a majority of one group's seats, as an operation would be. Any other disks may all be lost at once.
         let is_saved =
             |(group, told): (&Group, Vec<bool>)| told.iter().filter(|&&it| it).count() >= group.majority();
-        if !groups.into_iter().zip(told).any(is_saved) && !is_forced {
+        if !groups.iter().zip(told).any(is_saved) && !is_forced {
             fail!(NotConfirmed, "too few nodes have the new layout, though it may still spread"; "make the change again");
         }
         Ok(())

@@ -1,7 +1,5 @@
 //! What nodes ask each other.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use ogv_core::api::Request;
 use ogv_core::{
@@ -61,12 +59,6 @@ pub enum PeerCall {
     Glance(Position),
     /// How long new work waits at the node, unless it has room for more.
     AdmissionDelay,
-    /// What its store has of this group.
-    Holding(u16),
-    /// The packs of dissolved groups that are still on its disk.
-    LeftBehind,
-    /// Some of those packs.
-    LeftPacks(StreamId, Range<u64>),
     /// It travels by itself: see [`PeerCall::encode`].
     #[serde(skip)]
     Pact(Pact),

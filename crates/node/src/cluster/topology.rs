@@ -46,7 +46,7 @@ fn fellows(layout: &Layout, me: NodeId) -> Vec<NodeId> {
     let regions = |group: &Group| BTreeSet::from_iter(group.seats.iter().map(|&id| &layout.node(id).region));
     let is_even = |own: &&Group| {
         regions(own).len() == 3
-            && layout.voting_groups().all(|it| it.seats.len() == 3 && regions(it) == regions(own))
+            && layout.groups.iter().all(|it| it.seats.len() == 3 && regions(it) == regions(own))
     };
     let own = layout.seat_of(me).map(|at| &layout.groups[at]).filter(is_even);
     let own = own.filter(|_| layout.groups.len() > 1 && layout.placement == Placement::Global);

@@ -164,23 +164,16 @@ impl Feeds {
     }
 
     pub fn frontier(&self) -> Frontier {
-        let (topology, mut saved) = (self.peers.topology(), self.store.frontier());
-        // Only a node with an earlier layout asks one that has been let go, and must not take those packs for lost.
-        for group in topology.layout().groups.iter().filter(|it| !it.holders().any(|id| id == self.peers.me))
-        {
-            group.dissolved.iter().for_each(|packs| saved.join(packs));
-        }
-        Frontier { health: self.store.health(), saved }
+        Frontier { health: self.store.health(), saved: self.store.frontier() }
     }
 
-    /// The saved packs that the [trustees](Group::trustees) of a group hold, void or not.
+    /// The saved packs that the seats of a group hold, void or not.
     pub async fn held_by(&self, group: &Group) -> Result<Cut> {
         let call = Pact::Frontier.into();
         let ask = |&seat| self.peers.call_within::<Frontier>(OVERDUE, seat, &call);
-        let trustees = group.trustees();
-        let answers = join_all(trustees.iter().map(ask)).await.into_iter().flatten();
+        let answers = join_all(group.seats.iter().map(ask)).await.into_iter().flatten();
         let ready = Vec::from_iter(answers.filter(|answer| answer.health == Health::Ready));
-        if 2 * ready.len() <= trustees.len() {
+        if ready.len() < group.majority() {
             fail!(Unavailable, "too few seats of a replica group are ready"; "start them");
         }
         Ok(ready.iter().flat_map(|answer| answer.saved.iter()).collect())
@@ -198,7 +191,7 @@ impl Feeds {
                 now.join(&view.awaited(&self.losses));
             }
             let still = now.iter().filter(|pack| doubted.get(pack.stream) == pack.number).collect();
-            let (before, found) = (absent, self.absent_of(&still, |group| group.trustees().len()).await);
+            let (before, found) = (absent, self.absent_of(&still, |group| group.seats.len()).await);
             let mut missing = Vec::from_iter(found.iter().copied().filter(|pack| before.contains(pack)));
             (doubted, absent) = (now, found);
             self.losses.note_missing(&missing);

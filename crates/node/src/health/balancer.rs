@@ -75,7 +75,7 @@ impl Balancer {
 
     async fn is_my_turn(&self) -> bool {
         let (peers, topology) = (&self.status.peers, self.status.peers.topology());
-        let seats = topology.layout().voters();
+        let seats = topology.layout().groups.iter().flat_map(|group| group.seats.iter().copied());
         // Of different regions, with either placement.
         let mut regions = BTreeSet::new();
         let watchers = Vec::from_iter(

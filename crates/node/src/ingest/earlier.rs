@@ -16,8 +16,7 @@ type Silences = Option<Vec<(NodeId, Duration)>>;
 /// No other seat goes on to seal a copy of `refused` that is on its way there.
 pub async fn stalled_seats(peers: &Peers, refused: &[OpId]) -> Vec<(NodeId, Duration)> {
     let topology = peers.topology();
-    let groups = (0..).zip(&topology.layout().groups).filter(|(_, group)| group.dissolved.is_none());
-    let each = groups.map(async |(index, group)| {
+    let each = (0..).zip(&topology.layout().groups).map(async |(index, group)| {
         let call = Pact::Silences(index, refused.to_vec()).into();
         let ask = async |node| (node, peers.call_within::<Silences>(SILENCES_WAIT, node, &call).await);
         let asked = group.holders().filter(|node| group.retired || group.seats.contains(node));

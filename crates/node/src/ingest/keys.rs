@@ -57,20 +57,6 @@ impl Keys {
         self.check_tenure(catalog, catalog.tenure(grant))
     }
 
-    /// Whether a change that is saved may still land. It may if its key goes on under its sponsor's new key.
-    pub fn check_saved(&self, catalog: &Catalog, change: &Signed) -> Result<()> {
-        let grant = change.op.author;
-        match catalog.authorise(change) {
-            Err(refusal)
-                if refusal.code == Code::RevokedKey && catalog.is_renewed(grant, self.clock.now()) =>
-            {
-                catalog.authorise_past(change)?
-            }
-            verdict => verdict?,
-        };
-        self.check_in_force(catalog, grant)
-    }
-
     fn check_tenure(&self, catalog: &Catalog, Tenure { grant, expires, is_of_nodes }: Tenure) -> Result<()> {
         let limits = Limits { expires, ..Limits::default() };
         let has_ended = |now| limits.has_expired(now) && !catalog.is_renewed(grant, now);

@@ -210,14 +210,14 @@ impl Rights {
     /// is final only if no seat can have it.
     async fn check_level_is_unknown(&self, level: Level) -> Result<()> {
         let topology = self.peers.topology();
-        let seats = Vec::from_iter(topology.layout().voters());
+        let seats = topology.layout().groups.iter().flat_map(|group| &group.seats);
         let call = Pact::Condition.into();
         let ask = |&seat| self.peers.call_within::<Condition>(SUPPORT_WAIT, seat, &call);
         let is_below = |it: &Condition| {
             it.health == Health::Ready
                 && it.metrics.get("feature_level").is_none_or(|&own| own < level.0.into())
         };
-        if !join_all(seats.iter().map(ask)).await.iter().all(|answer| answer.as_ref().is_ok_and(is_below)) {
+        if !join_all(seats.map(ask)).await.iter().all(|answer| answer.as_ref().is_ok_and(is_below)) {
             fail!(Behind, "this node has not heard that the repository has feature level {level}"; "try again");
         }
         Ok(())

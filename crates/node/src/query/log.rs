@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::{OptionFuture, try_join};
 use futures::{StreamExt, TryStreamExt, stream};
-use ogv_core::api::{COMMIT_LABEL, LogCursor, LogFilter, LogPage, Phrases, Summary, Target};
+use ogv_core::api::{By, COMMIT_LABEL, LogCursor, LogFilter, LogPage, Phrases, Summary, Target};
 use ogv_core::{OpId, Position, RepoPath, Result, Shard, ShardSet, Signed, Token, fail};
 use ogv_view::{Found, Located, Snapshot, Standing};
 
@@ -33,7 +33,11 @@ const HELD_BYTES: usize = 1 << 20;
 
 /// Whether an operation passes all of a filter but its scope and its phrases.
 fn passes(summary: &Summary, LogFilter { by, labels, stamps, commit, by_date, .. }: &LogFilter) -> bool {
-    by.as_ref().is_none_or(|by| by.passes(summary))
+    let is_by = |By { grants, vouched }: &By| match summary.vouched {
+        Some(_) => *vouched == summary.vouched,
+        None => grants.contains(&summary.author),
+    };
+    by.as_ref().is_none_or(is_by)
         && stamps.as_ref().is_none_or(|stamps| *by_date || stamps.contains(&summary.stamp))
         && commit
             .as_ref()

@@ -2,20 +2,16 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use ogv_core::api::{Call, IfStale, Reply, Request, Response, Stored};
 use ogv_core::{Cut, Layout, OpId, Pack, Position, PublicKey, Receipt, Result, StreamId, Token, fail};
-use serde::de::DeserializeOwned;
 
-use crate::cluster::PeerCall;
 use crate::feed::Wait;
 use crate::rpc::Service;
 use crate::views::LiveView;
 
 const ANSWER_BYTES: usize = 4 << 20;
-const PATIENCE: Duration = Duration::from_secs(5);
 
 impl Service {
     /// An alarm outlasts its cause, so every holder is asked again before `next` gives anything up.
@@ -96,8 +92,7 @@ impl Service {
     async fn stranded(&self, live: &LiveView) -> Result<Cut> {
         let topology = self.peers.topology();
         let held = Vec::from_iter(topology.layout().groups.iter().map(|group| self.feeds.held_by(group)));
-        let mut held = try_join_all(held).await?;
-        held.extend(self.ask_former_seats(&PeerCall::LeftBehind).await);
+        let held = try_join_all(held).await?;
         let latest = self.feeds.latest(Wait::WhileAlive).await;
         latest.require_complete()?;
         live.reach(&latest.cut).await?;
@@ -107,11 +102,7 @@ impl Service {
 
     async fn stranded_packs(&self, stream: StreamId, packs: Range<u64>) -> Result<Vec<Pack>> {
         if self.store.frontier().get(stream) + 1 < packs.end {
-            let answers = self.ask_former_seats::<Vec<Pack>>(&PeerCall::LeftPacks(stream, packs)).await;
-            let Some(found) = answers.into_iter().max_by_key(Vec::len) else {
-                fail!(Unavailable, "this node does not have those packs"; "ask another");
-            };
-            return Ok(found);
+            fail!(Unavailable, "this node does not have those packs"; "ask another");
         }
         let topology = self.peers.topology();
         let is_lost =
@@ -124,20 +115,5 @@ impl Service {
             }
         }
         Ok(Vec::new())
-    }
-
-    /// A dissolved group's seats may have packs that no heir has, if they or the heirs were put back on old disks.
-    /// One that does not answer is passed over, as it may be gone for good.
-    async fn ask_former_seats<T: DeserializeOwned>(&self, call: &PeerCall) -> Vec<T> {
-        let topology = self.peers.topology();
-        let layout = topology.layout();
-        let seats = layout.members().filter(|&id| layout.has_been_seated(id) && layout.seat_of(id).is_none());
-        let asked = Vec::from_iter(seats.map(|seat| self.peers.call_while_up::<T>(PATIENCE, seat, call)));
-        join_all(asked).await.into_iter().flatten().collect()
-    }
-
-    pub(super) async fn left_packs(&self, stream: StreamId, packs: Range<u64>) -> Result<Vec<Pack>> {
-        let found = self.store.read_left_behind(stream, packs, ANSWER_BYTES).await?;
-        Ok(found.into_iter().map(Arc::unwrap_or_clone).collect())
     }
 }

@@ -185,11 +185,9 @@ class Client:
         keep: str | None = None,
         keep_all: bool = False,
         drop: bool = False,
-        merge_lines: bool = False,
         merge: bool = False,
         content: _Text | Mapping[str, _Text] | None = None,
         replace: tuple[_Text, _Text] | None = None,
-        dry_run: bool = False,
         message: str | None = None,
     ) -> Job[Landed]: ...
     def undo(

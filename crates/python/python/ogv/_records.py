@@ -270,8 +270,6 @@ class Landed:
     """For a decision or an undo: whose lines it takes out of the tree."""
     dropped: list[Lost]
     """And whose held lines it gives up."""
-    diff: list[Difference] = field(default_factory=list)
-    """After a dry run of a decision: the files that it would change."""
 
 
 @dataclass(slots=True)

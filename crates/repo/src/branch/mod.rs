@@ -23,7 +23,6 @@ mod merged_work;
 mod moved_lines;
 mod pick;
 mod placing;
-mod preview;
 mod protect;
 mod queue;
 mod renewed;
@@ -51,7 +50,6 @@ pub use queue::{Queue, QueueJob, QueueRound, TreeToTest};
 pub use report::{BranchFile, BranchReport, BranchStatus, BranchSummary, Lack, TestRun, Verdict};
 pub use stuck::Stuck;
 pub(crate) use too_late::Covered;
-pub(crate) use undo::is_nothing_left;
 
 use self::lens::refuse_on_branch;
 use crate::{Client, Snapshot};

@@ -19,7 +19,7 @@ use crate::deciding::reading::{HOLDERS, Reading, open};
 use crate::landing::landed::lacks_its_path;
 use crate::landing::plan::{Deciding, Since};
 
-use crate::{Client, Landed, Plan, Seen, Sight, Snapshot, Tool, Wish, rewritten};
+use crate::{Client, Landed, Plan, Seen, Sight, Tool, Wish, rewritten};
 
 /// How to close a conflict.
 #[derive(Clone)]
@@ -299,12 +299,18 @@ impl Client {
     /// A file that is only given another mode keeps its path, although another waits for that.
     pub(crate) async fn keep_paths(&self, draft: &mut Draft) -> Result<()> {
         let restated = Vec::from_iter(draft.restated().map(|(file, path)| (file, path.clone())));
-        if restated.is_empty() {
+        let Some((_, first)) = restated.first() else {
             return Ok(());
-        }
-        let waiting = self.live().waiting_around(&Vec::from_iter(restated.iter().map(|it| &it.1))).await?;
+        };
+        let has_all = |scope: &RepoPath| restated.iter().all(|(_, path)| path.is_within(scope));
+        let scope = first.directories().chain([first.clone()]).filter(has_all).last().unwrap_or_default();
+        let mut conflicts = self.live().open_conflicts(ConflictFilter { scope, ..ConflictFilter::default() });
         let mut awaited = BTreeSet::from_iter(draft.contending().map(|(_, path)| path.clone()));
-        awaited.extend(waiting.into_iter().filter(|it| !draft.changes(it.file)).map(|it| it.last_entry.path));
+        while let Some(open) = conflicts.try_next().await? {
+            let waiting =
+                open.files.into_iter().filter(|view| lacks_its_path(view) && !draft.changes(view.file));
+            awaited.extend(waiting.map(|view| view.last_entry.path));
+        }
         restated
             .iter()
             .filter(|(_, path)| awaited.contains(path))
@@ -542,21 +548,6 @@ impl Client {
         self.decide_in(&mut plan, reading.clone(), decision.clone()).await?;
         self.refuse_doubling(&reading, &plan.draft).await?;
         self.land(plan, message).await
-    }
-}
-
-impl Snapshot {
-    /// The files that wait for their paths, within the least scope that has all of `paths`.
-    pub(crate) async fn waiting_around(&self, paths: &[&RepoPath]) -> Result<Vec<FileView>> {
-        let Some(&first) = paths.first() else { return Ok(Vec::new()) };
-        let has_all = |scope: &RepoPath| paths.iter().all(|path| path.is_within(scope));
-        let scope = first.directories().chain([first.clone()]).filter(has_all).last().unwrap_or_default();
-        let (mut conflicts, mut waiting) =
-            (self.open_conflicts(ConflictFilter { scope, ..ConflictFilter::default() }), Vec::new());
-        while let Some(open) = conflicts.try_next().await? {
-            waiting.extend(open.files.into_iter().filter(lacks_its_path));
-        }
-        Ok(waiting)
     }
 }
 

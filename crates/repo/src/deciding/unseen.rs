@@ -19,7 +19,7 @@ const FRESH: Duration = Duration::from_millis(5);
 
 impl Snapshot {
     /// For an interface that remembers what it showed: the conflict as it is now, if it has the contenders
-    /// that it had in `last`. One that was never shown passes if it has only two, or if all are to be kept or merged.
+    /// that it had in `last`. One that was never shown passes if it has only two, or if all are to be kept.
     /// It takes no merged file, as nothing says what that was made from.
     #[ogv_core::boxed]
     pub async fn unchanged(
@@ -53,7 +53,7 @@ impl Snapshot {
                 unseen.retain(|edit, _| !seen.contains_key(edit));
                 "has changed since you saw it"
             }
-            (None, Choice::All | Choice::Merge(_)) => return Ok(now),
+            (None, Choice::All) => return Ok(now),
             (None, Choice::File(_) | Choice::Files(_)) => "was not shown to you here",
             (None, _) if self.report(&reading, now.clone(), false).await?.total <= 2 => return Ok(now),
             (None, _) => "has more than two contenders, and was not shown to you here",

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use ogv_core::api::{Answer, By, Call, LogFilter, LogPage, OpKind, Query, Reply, Summary};
+use ogv_core::api::{Answer, By, Call, LogFilter, LogPage, OpKind, Query, Reply, Summary, Whose};
 use ogv_core::{Result, Signed};
 use ogv_edit::{MOST_FILES, NEAREST_CHANGES};
 
@@ -72,7 +72,12 @@ impl Snapshot {
         }
         let key = self.authors([own.op.author]).await?.get(own.op.author).grant.key;
         Ok(By {
-            grants: self.grants_of_key(key).await?.iter().map(|it| it.author.id).collect(),
+            grants: self
+                .keys(Whose::KeyStart(key.to_string()))
+                .await?
+                .iter()
+                .map(|it| it.author.id)
+                .collect(),
             vouched: None,
         })
     }

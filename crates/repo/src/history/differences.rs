@@ -2,49 +2,16 @@
 
 use ogv_core::api::{Changed, Content};
 use ogv_core::{Entry, RepoPath, Result, Token};
-use ogv_edit::FileDiff;
 
 use crate::Snapshot;
 
 /// One file at two cuts. It is `None` where it was not in the tree.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct Difference {
     /// At the earlier cut.
     pub before: Option<(Entry, Content)>,
     /// At the later cut.
     pub after: Option<(Entry, Content)>,
-}
-
-impl Difference {
-    /// Those whose sides do differ, by path.
-    pub(crate) fn in_order(all: impl Iterator<Item = Self>) -> Vec<Self> {
-        let mut files = Vec::from_iter(all.filter(|file| match (&file.before, &file.after) {
-            (Some((was, Content::Blob(old))), Some((is, Content::Blob(new)))) => {
-                (was, old.hash) != (is, new.hash)
-            }
-            (before, after) => before != after,
-        }));
-        files.sort_by_cached_key(|file| {
-            file.after.as_ref().or(file.before.as_ref()).map(|it| it.0.path.clone())
-        });
-        files
-    }
-
-    /// In the form that a patch is made from.
-    pub fn by_lines(&self) -> FileDiff {
-        let sides = [&self.before, &self.after].map(Option::as_ref);
-        let ([before, after], contents) = (sides.map(|it| Some(it?.0.clone())), sides.map(|it| Some(&it?.1)));
-        let differ = match contents {
-            [Some(Content::Blob(old)), Some(Content::Blob(new))] => old.hash != new.hash,
-            [old, new] => old != new,
-        };
-        let text = |content: Option<&Content>| match content {
-            Some(Content::Text(text)) => Some(text.clone()),
-            Some(Content::Blob(_)) => None,
-            None => Some(Default::default()),
-        };
-        FileDiff { before, after, texts: differ.then(|| contents.map(text)) }
-    }
 }
 
 /// The lines of a diff between two texts, with three that are the same around each change. Each is a sign, and a place
@@ -98,6 +65,15 @@ impl Snapshot {
             before: before.and_then(|entry| Some((entry, old.next()?))),
             after: after.and_then(|entry| Some((entry, new.next()?))),
         });
-        Ok(Difference::in_order(all))
+        let mut files = Vec::from_iter(all.filter(|file| match (&file.before, &file.after) {
+            (Some((was, Content::Blob(old))), Some((is, Content::Blob(new)))) => {
+                (was, old.hash) != (is, new.hash)
+            }
+            (before, after) => before != after,
+        }));
+        files.sort_by_cached_key(|file| {
+            file.after.as_ref().or(file.before.as_ref()).map(|it| it.0.path.clone())
+        });
+        Ok(files)
     }
 }

@@ -3,7 +3,6 @@
 pub(crate) mod around;
 pub(crate) mod bisect;
 pub(crate) mod blame;
-pub(crate) mod busiest;
 pub(crate) mod differences;
 pub(crate) mod earlier;
 pub(crate) mod explained;

@@ -13,29 +13,11 @@ use ogv_transport::{PARALLEL, answer};
 use crate::{Client, Snapshot, create_key, read_key};
 
 /// A shorter start of a key is too easily a misspelt name, such as `a7` or `cafe`.
-pub(crate) const KEY_DIGITS: usize = 6;
+const KEY_DIGITS: usize = 6;
 /// After a person's name, it means all their agents.
 const EVERY_AGENT: &str = "/*";
 /// The most keys that a refusal lists.
 const LISTED: usize = 10;
-
-/// On the grant of a key that is [derived](derived_key) from its sponsor's.
-pub(crate) const DERIVED_LABEL: &str = "ogv.derived";
-
-/// The name of the agent under which a person's MCP server signs, unless they choose another.
-pub fn mcp_name(person: &str) -> String {
-    format!("{person}-mcp")
-}
-
-/// The key of a person's [own agent](Client::own_agent). Whoever has theirs has this too.
-pub(crate) fn derived_key(person: &SecretKey, name: &str) -> SecretKey {
-    SecretKey::from_seed(Hash::of(&[b"ogv own agent:", &person.seed()[..], name.as_bytes()].concat()).0)
-}
-
-/// A grant with no limits keeps the form that every feature level admits.
-pub(crate) fn grant_with(grant: Grant, limits: Limits) -> Body {
-    if limits == Limits::default() { Body::Grant(grant) } else { Body::LimitedGrant(grant, limits) }
-}
 
 /// `SPONSOR/NAME` for an agent, and otherwise the name.
 fn full_name(author: &Author) -> String {
@@ -53,7 +35,7 @@ fn key_starts_with(author: &Author, digits: &str) -> bool {
     !digits.is_empty() && author.grant.key.to_string().starts_with(&digits.to_ascii_lowercase())
 }
 
-pub(crate) fn refuse_several<T>(who: &str, found: &[Author]) -> Result<T> {
+fn refuse_several<T>(who: &str, found: &[Author]) -> Result<T> {
     let each = found.iter().map(|author| format!("{} (key {})", full_name(author), author.grant.key.short()));
     let mut listed = Vec::from_iter(BTreeSet::from_iter(each));
     if listed.len() > LISTED {
@@ -108,27 +90,8 @@ impl Client {
                 (limits.write.or(own.limits.write), limits.expires.or(own.limits.expires));
             limits.branches_only |= own.limits.branches_only && !limits.is_read_only();
         }
-        Ok(grant_with(grant, limits))
-    }
-
-    /// A client whose grants say that their key replaces the person's key that `old` means. For admins.
-    #[ogv_core::boxed]
-    pub async fn granting_in_place_of(&self, old: &str) -> Result<Client> {
-        let mut called = self.keys_called(old, KEY_DIGITS).await?;
-        // A key that has been replaced and revoked is not meant by its name.
-        let replaced = BTreeSet::from_iter(called.iter().filter_map(|it| it.replaces));
-        called.retain(|it| !(it.author.revoked && replaced.contains(&it.author.grant.key)));
-        let found = Vec::from_iter(called.into_iter().map(|it| it.author));
-        match found.first().map(|it| it.grant.key) {
-            None => fail!(NotFound, "no granted key is called {old:?}"; "check its spelling"),
-            Some(key) if found.iter().any(|it| it.grant.key != key) => refuse_several(old, &found),
-            Some(key) => Ok(self.with_label(ogv_core::SUCCEEDS_LABEL, key)),
-        }
-    }
-
-    pub(crate) fn with_label(&self, name: &str, value: impl ToString) -> Client {
-        let own = [(name.to_owned(), value.to_string())];
-        self.with_labels((*self.labels).clone().into_iter().chain(own).collect())
+        // A grant with no limits keeps the form that every feature level admits.
+        Ok(if limits == Limits::default() { Body::Grant(grant) } else { Body::LimitedGrant(grant, limits) })
     }
 
     /// The operation of [`Client::grant_within`], for a caller that sends it itself.
@@ -295,14 +258,13 @@ impl Client {
             return Ok(self.clone());
         }
         let name = name(&person.name);
-        let key = derived_key(&self.signer().key, &name);
+        let material = [b"ogv own agent:", &self.signer().key.seed()[..], name.as_bytes()].concat();
+        let key = SecretKey::from_seed(Hash::of(&material).0);
         let agent = match self.cluster().client(key.clone()).await {
             // It expires with the person's key, and is renewed after that.
             Err(error) if matches!(error.code, Code::UnknownKey | Code::Forbidden) => {
                 let grant = Grant { key: key.public(), name, kind: Kind::Agent, admin: false, vouch: false };
-                let granted =
-                    self.with_label(DERIVED_LABEL, "yes").grant_within(grant, Limits::default()).await?;
-                self.cluster().client_for(key, granted.op)
+                self.cluster().client_for(key, self.grant_within(grant, Limits::default()).await?.op)
             }
             known => {
                 let agent = known?;

@@ -1,51 +1,29 @@
 //! A key that is renewed has a new grant. A client goes on under that, and takes the edits of both for its own.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
-use ogv_core::api::{Welcome, Whose};
+use ogv_core::api::Whose;
 use ogv_core::{Code, Error, Level, Limits, OpId, Result};
 use ogv_edit::{Sealed, Signer};
 
-use super::keys::DERIVED_LABEL;
 use crate::session::Signers;
 use crate::{Client, Snapshot, wrong_reply};
-
-/// How long another region has to name a key's grant.
-const ASKING: Duration = Duration::from_secs(2);
 
 impl Client {
     /// After the `refusal` of what was signed under `grant`: whether the key has another by now, which signs from here on.
     pub(crate) async fn is_renewed(&self, grant: OpId, refusal: &Error) -> bool {
-        if !matches!(refusal.code, Code::Forbidden | Code::RevokedKey) {
-            return false;
-        }
-        if self.signer().author == grant
-            && let Some(newest) = Box::pin(self.grant_after(grant, refusal)).await
-        {
-            self.go_on_under(newest);
-        }
-        self.signer().author != grant
+        refusal.code == Code::Forbidden && self.has_other_grant(grant).await
     }
 
-    /// The grant that the nodes name for this key, if it is another.
-    async fn grant_after(&self, grant: OpId, refusal: &Error) -> Option<OpId> {
-        let other = |Welcome { caller, .. }| {
-            (caller.id != grant && caller.grant.key == self.signer().key.public()).then_some(caller.id)
-        };
-        let near = other(self.live().welcome().await.ok()?);
-        if near.is_some() || refusal.code != Code::RevokedKey {
-            return near;
+    pub(crate) async fn has_other_grant(&self, grant: OpId) -> bool {
+        if self.signer().author == grant
+            && let Ok(welcome) = Box::pin(self.live().welcome()).await
+            && welcome.caller.id != grant
+            && welcome.caller.grant.key == self.signer().key.public()
+        {
+            self.go_on_under(welcome.caller.id);
         }
-        // That node lacks the revocation. Its region may be cut off, and lack the new grant too.
-        let (layout, once) = (self.cluster().layout(), self.live().without_retries().with_timeout(ASKING));
-        for region in layout.layout.regions() {
-            let Some(node) = layout.layout.in_region(&region).next() else { continue };
-            if let Some(newest) = once.on_node(node).welcome().await.ok().and_then(other) {
-                return Some(newest);
-            }
-        }
-        None
+        self.signer().author != grant
     }
 
     /// If `sealed` is refused, what is signed next may have a new grant.
@@ -92,11 +70,7 @@ impl Client {
         let (own, theirs) = futures::try_join!(facts_of(self), facts_of(agent))?;
         let shared = |it: Limits| (it.branches_only && !it.is_read_only(), it.write, it.expires);
         if shared(own.limits) != shared(theirs.limits) {
-            let grant = self
-                .with_label(DERIVED_LABEL, "yes")
-                .grant_within(theirs.author.grant, Limits::default())
-                .await?
-                .op;
+            let grant = self.grant_within(theirs.author.grant, Limits::default()).await?.op;
             agent.observe(&self.token())?;
             agent.go_on_under(grant);
         }

@@ -216,7 +216,7 @@ impl Client {
         Ok(plan)
     }
 
-    pub(crate) async fn choose_logged(&self, summaries: Vec<Summary>, with_merges: bool) -> Result<Chosen> {
+    async fn choose_logged(&self, summaries: Vec<Summary>, with_merges: bool) -> Result<Chosen> {
         let mut chosen = Chosen::default();
         // One that edits a single file needs no closer look.
         let (plain, others): (Vec<_>, Vec<_>) =
@@ -308,20 +308,6 @@ impl Client {
     }
 
     async fn undoing(&self, chosen: Chosen, paths: &[RepoPath], what: &str) -> Result<Plan> {
-        let mut plan = self.plan_undoing(chosen, paths, what).await?;
-        if plan.draft.is_empty() {
-            self.name_lookalikes(&mut plan.draft).await?;
-            let listed = self.listing(&plan.draft).await?;
-            fail!(Invalid, "nothing is left to undo: it was undone or replaced already{listed}"; "blame shows who has the lines now");
-        }
-        if plan.draft.all_edits().count() > plan.draft.edits().count() {
-            Box::pin(self.refuse_the_forbidden(&plan)).await?;
-        }
-        Ok(plan)
-    }
-
-    /// It is empty if nothing is left of them, and may change what this key may not.
-    pub(crate) async fn plan_undoing(&self, chosen: Chosen, paths: &[RepoPath], what: &str) -> Result<Plan> {
         if chosen.files.is_empty() {
             fail!(NotFound, "no operation that changes a file was chosen"; "the log lists them");
         }
@@ -337,7 +323,9 @@ impl Client {
         client.move_back(&mut planner.draft, &planner.returns).await?;
         let (mut draft, planned) = planner.finish();
         if draft.is_empty() {
-            return Ok(draft.into());
+            self.name_lookalikes(&mut draft).await?;
+            let listed = self.listing(&draft).await?;
+            fail!(Invalid, "nothing is left to undo: it was undone or replaced already{listed}"; "blame shows who has the lines now");
         }
         self.unmark_the_forbidden(&mut draft, &planned).await?;
         if draft.after_deletes > self.cluster().now()
@@ -347,7 +335,11 @@ impl Client {
             draft.after_deletes = 0;
         }
         draft.weigh(&client.by_id(draft.to_weigh(Level::SUPPORTED)).await?);
-        Ok(Plan::undo(draft, format!("Undo {what}")))
+        let plan = Plan::undo(draft, format!("Undo {what}"));
+        if plan.draft.all_edits().count() > plan.draft.edits().count() {
+            Box::pin(self.refuse_the_forbidden(&plan)).await?;
+        }
+        Ok(plan)
     }
 
     /// A key takes back nothing in a file that it may not write, so it has no place to mark there.

@@ -15,7 +15,7 @@ impl World {
             .collect()
     }
 
-    pub(super) fn await_alarm(&mut self, words: &str) {
+    fn await_alarm(&mut self, words: &str) {
         let is_up = self.run_until(20_000, |world| world.alarms().iter().any(|alarm| alarm.contains(words)));
         assert!(is_up, "{words:?} is not in {:?}", self.alarms());
     }
@@ -26,7 +26,7 @@ impl World {
         }
     }
 
-    pub(super) fn restart_on(&mut self, nodes: &[u16], disk: impl Fn(&mut Self, NodeId) -> MemoryDisk) {
+    fn restart_on(&mut self, nodes: &[u16], disk: impl Fn(&mut Self, NodeId) -> MemoryDisk) {
         let nodes = Vec::from_iter(nodes.iter().map(|&node| NodeId(node)));
         nodes.iter().for_each(|&node| self.cut_power(node).unwrap());
         for node in nodes {
@@ -36,7 +36,7 @@ impl World {
     }
 
     /// As `ogv cluster accept-loss` does. Then every node must be ready, with no alarm about a loss.
-    pub(super) fn accept_loss(&mut self, admin: &Client) {
+    fn accept_loss(&mut self, admin: &Client) {
         self.run_for(5000);
         let mut layout = self.layout().clone();
         layout.version += 1;
@@ -66,7 +66,7 @@ impl World {
     }
 
     /// Which of `paths` each region has, which must be the same.
-    pub(super) fn present(&mut self, admins: &[Client], paths: &[&'static str]) -> Vec<&'static str> {
+    fn present(&mut self, admins: &[Client], paths: &[&'static str]) -> Vec<&'static str> {
         let mut found = Vec::from_iter(admins.iter().enumerate().map(|(region, admin)| {
             let (client, paths) = (fresh(admin), paths.to_vec());
             self.wait(region, async move {
@@ -80,7 +80,7 @@ impl World {
         found.remove(0)
     }
 
-    pub(super) fn refusal_of(&mut self, admin: &Client, token: &Token) -> Code {
+    fn refusal_of(&mut self, admin: &Client, token: &Token) -> Code {
         let client = fresh(admin).at(token.clone()).with_timeout(Duration::from_secs(5));
         self.wait(0, async move { Ok(client.cut().await.unwrap_err().code) })
     }
@@ -94,7 +94,7 @@ impl World {
 }
 
 /// A session that has seen nothing.
-pub(super) fn fresh(admin: &Client) -> Client {
+fn fresh(admin: &Client) -> Client {
     admin.cluster().client_for(admin.signer().key.clone(), admin.signer().author)
 }
 

@@ -25,7 +25,7 @@ fn the_promises_hold_for_users() {
     for (what, fewest) in [("landings", 15), ("clients killed", 1)] {
         assert!(counts.0[what] > fewest * runs.len(), "{counts:?}");
     }
-    assert!(counts.0["overloads"] > 2 && counts.0["upgrades"] > 2 && counts.0["dissolves"] > 2, "{counts:?}");
+    assert!(counts.0["overloads"] > 2 && counts.0["upgrades"] > 2, "{counts:?}");
 }
 
 #[test]

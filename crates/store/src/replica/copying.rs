@@ -193,12 +193,6 @@ impl Replica {
         waits
     }
 
-    /// Answers every push now, with what is synced so far.
-    pub(super) fn pay_what_is_owed(&mut self) {
-        let owed = Vec::from_iter(self.streams.values_mut().flat_map(|it| std::mem::take(&mut it.owed)));
-        owed.into_iter().for_each(|(_, link, ticket)| self.reply(link, ticket));
-    }
-
     pub(super) fn arriving(&mut self, id: StreamId, first: u64) {
         let fetching = self.streams.get_mut(&id).and_then(|stream| stream.fetching.as_mut());
         if let Some((_, deadline)) = fetching.filter(|(awaited, _)| *awaited == first) {

@@ -164,8 +164,7 @@ impl Replica {
     /// Whether this copy lacks what was acknowledged before it started. One that is cut off goes by its disk.
     pub fn is_copy_behind(&self, now: Duration) -> bool {
         let in_reach = self.links.iter().filter(|link| link.seated && link.is_reachable(now)).count();
-        let lacks =
-            !self.has_been_current() && (self.is_blank || self.is_dissolved || in_reach >= self.majority);
+        let lacks = !self.has_been_current() && (self.is_blank || in_reach >= self.majority);
         !self.is_seated() && (lacks || self.awaits_catalog)
     }
 

@@ -22,8 +22,8 @@ pub use crossing::Crossing;
 use joining::Standing;
 use link::Link;
 use ogv_core::{Cut, Group, NodeId, Position, StreamId};
+pub use vouching::AsOf;
 use vouching::Witness;
-pub use vouching::{AsOf, Holding};
 use writing::Own;
 
 use crate::Tuning;
@@ -128,7 +128,7 @@ pub struct Call {
 }
 
 pub struct Replica {
-    /// Holders are numbered as in [`Group::places`], so the seats come first.
+    /// Holders are numbered as in [`Group::holders`], so the seats come first.
     me: usize,
     seats: usize,
     majority: usize,
@@ -144,8 +144,6 @@ pub struct Replica {
     /// A blank copy has had nothing, so it needs that of another holder too.
     is_assured: bool,
     is_retired: bool,
-    /// It has no seats any more, and the layout names all its packs.
-    is_dissolved: bool,
     is_new_disk: bool,
     /// See [`provisional`].
     is_provisional: bool,
@@ -200,7 +198,7 @@ impl Replica {
     pub fn new(now: Duration, start: Start) -> Self {
         let Start { group, stream, random, is_new_disk, is_provisional, incarnations, streams, left, tuning } =
             start;
-        let me = group.places().position(|id| id == stream.writer()).expect("only a holder has a replica");
+        let me = group.holders().position(|id| id == stream.writer()).expect("only a holder has a replica");
         let mut replica = Self {
             me,
             seats: group.seats.len(),
@@ -209,7 +207,6 @@ impl Replica {
             awaits_catalog: false,
             is_assured: group.copies.is_empty() || me >= group.seats.len() && !incarnations.is_empty(),
             is_retired: false,
-            is_dissolved: false,
             is_new_disk,
             is_provisional,
             is_founded: !incarnations.is_empty() || !streams.is_empty(),
@@ -235,7 +232,7 @@ impl Replica {
             now,
             outputs: Vec::new(),
         };
-        replica.set_holders(group);
+        replica.set_group(group);
         for (id, kept) in streams {
             replica.streams.insert(id, Stream::new(kept));
             replica.note_change(id);
@@ -243,31 +240,18 @@ impl Replica {
             replica.settle(id, if replica.is_seated() { 0 } else { kept.end.packs });
         }
         replica.incarnate(random, left);
-        replica.set_group(group);
         replica
     }
 
     /// Takes in what a new layout has changed.
     pub fn set_group(&mut self, group: &Group) {
         self.is_retired = group.retired;
-        self.set_holders(group);
-        if let Some(packs) = group.dissolved.as_ref().filter(|_| !self.is_dissolved) {
-            self.note_dissolved(packs);
+        let known = if self.links.is_empty() { 0 } else { self.links.len() + 1 };
+        for (holder, node) in group.holders().enumerate().skip(known).filter(|(holder, _)| *holder != self.me)
+        {
+            self.links.push(Link::new(node, holder, holder < self.seats, self.now));
         }
-    }
-
-    fn set_holders(&mut self, group: &Group) {
-        let holds = |node| group.holders().any(|it| it == node);
-        if !self.links.iter().all(|link| holds(link.node)) {
-            self.pay_what_is_owed();
-            self.links.retain(|link| holds(link.node));
-        }
-        for (holder, node) in group.places().enumerate() {
-            if holder != self.me && holds(node) && !self.knows(node) {
-                self.links.push(Link::new(node, holder, holder < self.seats, self.now));
-            }
-        }
-        self.incarnations.resize(group.places().count(), Incarnation::default());
+        self.incarnations.resize(self.links.len() + 1, Incarnation::default());
     }
 
     pub fn set_losses(&mut self, firsts: Vec<Position>) {
@@ -327,17 +311,12 @@ impl Replica {
         self.streams.iter().map(|(id, stream)| (*id, stream.kept()))
     }
 
-    pub fn bytes(&self) -> u64 {
-        self.streams.values().map(|stream| stream.end.bytes).sum()
-    }
-
     fn link_to(&self, node: NodeId) -> Option<usize> {
         self.links.iter().position(|link| link.node == node)
     }
 
     fn told(&mut self, from: NodeId, ticket: Ticket, report: &Report, push: Option<Push>) {
-        // It may have been let go since the store looked.
-        let Some(link) = self.link_to(from) else { return };
+        let link = self.link_to(from).expect("callers check that the sender is a holder");
         self.merge_incarnations(&report.incarnations);
         self.retake_place(link);
         let holder = self.links[link].holder;
@@ -356,7 +335,7 @@ impl Replica {
     }
 
     fn answered(&mut self, call: Call, report: Option<Report>, word: Word) {
-        let Some(link) = self.link_to(call.to) else { return };
+        let link = self.link_to(call.to).expect("links are never removed");
         self.links[link].call_ended(call, report.is_some(), self.now);
         if let Some(report) = report {
             let callee = report.incarnations.get(self.links[link].holder).copied().unwrap_or_default();
@@ -509,5 +488,9 @@ impl Replica {
 
 /// `last`, or the last pack of its stream that is not `given_up`.
 fn needed(given_up: &[Position], last: Position) -> Position {
-    last.short_of(given_up)
+    let ends = given_up
+        .iter()
+        .filter(|first| first.stream == last.stream)
+        .map(|first| first.number.saturating_sub(1));
+    Position { number: ends.fold(last.number, u64::min), ..last }
 }

@@ -42,7 +42,7 @@ fn report(generation: u64, held: u64) -> Report {
 
 /// Node 0 of three, once the others have answered its greeting so.
 fn greeted(answer: Report) -> Replica {
-    let group = &Group { seats: (0..3).map(NodeId).collect(), ..Group::default() };
+    let group = &Group { seats: (0..3).map(NodeId).collect(), copies: Vec::new(), retired: false };
     let (incarnations, streams, tuning) = Default::default();
     let start = Start {
         group,

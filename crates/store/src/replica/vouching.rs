@@ -67,18 +67,6 @@ impl<T: Copy + Ord> AsOf<T> {
     }
 }
 
-/// What one holder has of a group.
-#[derive(Serialize, Deserialize)]
-pub struct Holding {
-    /// All the group's packs, if it knows that to be closed.
-    pub closed_at: Option<Cut>,
-    pub synced: Cut,
-    /// It has had all that was acknowledged, at some time since it started.
-    pub is_level: bool,
-    /// Its disk is known to be no mount point.
-    pub is_lasting: bool,
-}
-
 /// What one seat's answers prove of the packs that were acknowledged, and of those that were saved.
 #[derive(Default)]
 pub struct Witnesses {
@@ -179,8 +167,7 @@ impl Replica {
             acknowledged: for_good.or(if may_miss_a_publication { likely } else { sure }),
             saved: for_good.or(self.by_majority(unsaved_since, |it| &it.saved)),
             is_doubtful: !self.is_assured || may_miss_a_publication,
-            // No seat of a closed group matters any more.
-            nearby: for_good.map(|time| (time, 0)).or(self.witness.ready.map(|time| (time, seats))),
+            nearby: self.witness.ready.map(|time| (time, seats)),
         });
         self.as_of
     }
@@ -220,28 +207,8 @@ impl Replica {
 
     /// Takes in what an earlier start has kept of [`Replica::closed_at`].
     pub fn recall_closing(&mut self, cut: Option<Cut>) {
-        if let Some(cut) = cut {
-            cut.iter().for_each(|last| self.settle(last.stream, last.number));
-            self.closed_at.get_or_insert_default().join(&cut);
-        }
-    }
-
-    /// The layout's word stands for the seats' from now on, on any disk. No acknowledgement can rest on this one.
-    pub(super) fn note_dissolved(&mut self, packs: &Cut) {
-        (self.is_dissolved, self.is_provisional) = (true, false);
-        self.recall_closing(Some(packs.clone()));
-        self.is_closed &= self.has_all_it_had_at_closing();
-    }
-
-    /// What an admin must know of this holder before another is let go.
-    pub fn holding(&self, is_lasting: bool) -> Holding {
-        let synced = self.all_kept().map(|(stream, kept)| Position { stream, number: kept.end.packs });
-        Holding {
-            closed_at: self.closed_at.clone(),
-            synced: synced.filter(|last| last.number > 0).collect(),
-            is_level: self.has_been_current(),
-            is_lasting,
-        }
+        cut.iter().flat_map(Cut::iter).for_each(|last| self.settle(last.stream, last.number));
+        self.closed_at = cut;
     }
 
     fn has_all_it_had_at_closing(&self) -> bool {
@@ -252,7 +219,7 @@ impl Replica {
         let mut words =
             self.links.iter().filter(|link| link.seated).map(|link| link.witnesses.acknowledged.best);
         let has_own = !self.is_seated() || self.word() >= Word::Last;
-        !self.is_dissolved && has_own && words.clone().all(|word| word >= Some(Word::Last))
+        has_own && words.clone().all(|word| word >= Some(Word::Last))
             || words.any(|word| word == Some(Word::Closed))
     }
 

@@ -26,8 +26,7 @@ impl Store {
         let Some(store) = self.this.upgrade() else { return };
         let mut state = self.state.lock();
         let State { replicas, tally, .. } = &mut *state;
-        // This node may have been let go.
-        let Some(replica) = replicas.get_mut(&group) else { return };
+        let replica = replicas.get_mut(&group).expect("replicas are never removed");
         let written = if let Input::Written { stream, .. } = input { Some(stream) } else { None };
         let mut outputs = replica.step(self.started.elapsed(), input);
         if let Some(tally) = tally.as_mut().filter(|_| replica.is_seated()) {

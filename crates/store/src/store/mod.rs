@@ -26,7 +26,7 @@ use crate::message::{self, Answer, Message, Report, Telling, Word};
 use crate::packing::{Packer, Unpacker};
 use crate::recent::Recent;
 use crate::record::total_bytes;
-use crate::replica::{AsOf, Crossing, Holding, Input, Replica, Start, Ticket};
+use crate::replica::{AsOf, Crossing, Input, Replica, Start, Ticket};
 use crate::tally::Tally;
 use crate::{Config, Peers, Tuning};
 
@@ -166,11 +166,6 @@ impl State {
         self.replica_of(stream).and_then(|(_, replica)| replica.kept(stream)).unwrap_or_default()
     }
 
-    /// What is on the disk of a stream that no replica has.
-    fn unclaimed(&self, stream: StreamId) -> Option<Kept> {
-        self.unclaimed.as_ref()?.streams.get(&stream).copied()
-    }
-
     fn seat(&self) -> Result<(u16, &Replica)> {
         let seat = self.replicas.iter().find(|(_, replica)| replica.is_seated());
         match seat {
@@ -290,25 +285,7 @@ impl Store {
         let _packer = self.packer.lock();
         let mut state = self.state.lock();
         (state.abroad, state.layout) = (layout.awaited_holders(), layout);
-        self.leave_groups(&mut state);
         self.join_groups(&mut state);
-    }
-
-    /// Forgets each group that has let this node go, as a restart would. Its logs stay on the disk.
-    fn leave_groups(&self, state: &mut State) {
-        let State { layout, replicas, frontier, alarms, unclaimed: Some(catalog), .. } = state else {
-            return;
-        };
-        let held = Vec::from_iter(layout.kept_by(self.stream.writer()));
-        for (group, replica) in replicas.extract_if(.., |group, _| !held.contains(&usize::from(*group))) {
-            let stays = |stream| layout.group_of(stream) != Some(group.into());
-            catalog.note(group, &replica);
-            *frontier = frontier.iter().filter(|last| stays(last.stream)).collect();
-            alarms.retain(|trouble, _| match *trouble {
-                Trouble::Write(stream) | Trouble::Damage(Position { stream, .. }) => stays(stream),
-                _ => true,
-            });
-        }
     }
 
     /// Gives each group that the layout has this node hold a replica, once the logs have been recovered.
@@ -414,19 +391,6 @@ impl Store {
         self.state.lock().replicas.get(&group).is_some_and(Replica::is_closed)
     }
 
-    pub fn holding(&self, group: u16) -> Result<Holding> {
-        let state = self.state.lock();
-        match state.replicas.get(&group) {
-            Some(replica) => Ok(replica.holding(!state.is_provisional())),
-            None => fail!(Unavailable, "it is starting, or does not know of its copy yet"),
-        }
-    }
-
-    /// The bytes that it keeps of each group.
-    pub fn sizes(&self) -> Vec<(u16, u64)> {
-        self.state.lock().replicas.iter().map(|(&group, replica)| (group, replica.bytes())).collect()
-    }
-
     /// Whether another process has taken this node's place.
     pub fn is_replaced(&self) -> bool {
         self.is_replaced.load(Ordering::Relaxed)
@@ -480,7 +444,7 @@ impl Store {
         let sum = |of: fn(&Replica) -> u64| state.replicas.values().map(of).sum::<u64>() as f64;
         let total = |counter: &AtomicU64| counter.load(Ordering::Relaxed) as f64;
         vec![
-            ("store_bytes", sum(Replica::bytes)),
+            ("store_bytes", sum(|replica| replica.all_kept().map(|(_, kept)| kept.end.bytes).sum())),
             ("store_disk_unmarked", f64::from(state.is_provisional())),
             ("store_streams", sum(|replica| replica.all_kept().count() as u64)),
             ("store_packs_unsaved", sum(|replica| replica.unsaved_packs() as u64)),
@@ -623,7 +587,7 @@ impl Store {
         }
     }
 
-    /// The packs that are saved and held here, if only in memory so far. It only grows, until this node is let go.
+    /// The packs that are saved and held here, if only in memory so far. It only grows.
     pub fn frontier(&self) -> Cut {
         self.state.lock().frontier.clone()
     }

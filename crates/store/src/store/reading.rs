@@ -4,13 +4,12 @@ use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ogv_core::{Cut, NodeId, Pack, Position, Result, StreamId, fail};
+use ogv_core::{NodeId, Pack, Position, Result, StreamId, fail};
 use ogv_disk::blocking;
 use tokio::time::{Instant, timeout_at};
 
 use super::driving::within;
-use super::{DISK_READS_AT_ONCE, PATIENCE, State, Store, Trouble, count};
-use crate::catalog::Kept;
+use super::{DISK_READS_AT_ONCE, PATIENCE, Store, Trouble, count};
 use crate::log::Log;
 use crate::packing::Unpacker;
 use crate::recent::weight;
@@ -110,33 +109,6 @@ impl Store {
         }
     }
 
-    /// The packs of dissolved groups that are still on this disk, since it was let go. A stream that the layout does not
-    /// name was begun by a seat on an old disk, before it heard of the dissolve.
-    pub fn left_behind(&self) -> Cut {
-        let State { layout, unclaimed, .. } = &*self.state.lock();
-        let last = |(&stream, kept): (&StreamId, &Kept)| {
-            let number = match layout.groups[layout.group_of(stream)?].dissolved.as_ref()?.get(stream) {
-                0 => kept.end.packs,
-                named => kept.end.packs.min(named),
-            };
-            (number > 0).then_some(Position { stream, number })
-        };
-        unclaimed.iter().flat_map(|it| &it.streams).filter_map(last).collect()
-    }
-
-    /// Some of those, from `packs.start` on. It gives none if that one is damaged.
-    pub async fn read_left_behind(
-        &self,
-        stream: StreamId,
-        packs: Range<u64>,
-        max_bytes: usize,
-    ) -> Result<Vec<Arc<Pack>>> {
-        if packs.is_empty() || self.left_behind().get(stream) < packs.start.max(1) {
-            fail!(Unavailable, "this node does not have those packs"; "ask another");
-        }
-        Ok(self.read_from_disk(stream, packs, max_bytes).await?.0)
-    }
-
     async fn read_from_disk(
         &self,
         stream: StreamId,
@@ -226,11 +198,7 @@ impl Store {
         work: impl FnOnce(&Log, Mark) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let _turn = self.disk_reads.acquire().await;
-        let log = self.open(stream)?.log;
-        let end = {
-            let state = self.state.lock();
-            state.unclaimed(stream).unwrap_or_else(|| state.kept(stream)).end
-        };
+        let (log, end) = (self.open(stream)?.log, self.state.lock().kept(stream).end);
         count(&self.counters.disk_reads, 1);
         blocking(move || work(&log, end)).await
     }

@@ -91,14 +91,6 @@ async fn scrub(store: Weak<Store>) -> Option<()> {
     }
 }
 
-impl Catalog {
-    pub(super) fn note(&mut self, group: u16, replica: &Replica) {
-        self.streams.extend(replica.all_kept());
-        self.incarnations.insert(group, replica.incarnations().to_vec());
-        self.closed.extend(replica.closed_at().map(|cut| (group, cut.clone())));
-    }
-}
-
 impl Store {
     async fn recover(&self, catalog: &mut Catalog) -> Result<()> {
         for stream in Log::list(&*self.disk)? {
@@ -195,7 +187,11 @@ impl Store {
     fn catalog(&self) -> Catalog {
         let state = self.state.lock();
         let mut catalog = state.unclaimed.clone().unwrap_or_default();
-        state.replicas.iter().for_each(|(&group, replica)| catalog.note(group, replica));
+        for (group, replica) in &state.replicas {
+            catalog.streams.extend(replica.all_kept());
+            catalog.incarnations.insert(*group, replica.incarnations().to_vec());
+            catalog.closed.extend(replica.closed_at().map(|cut| (*group, cut.clone())));
+        }
         catalog
     }
 

@@ -96,7 +96,7 @@ pub fn layout(seats: u16, copies: u16) -> Layout {
     let nodes = (0..seats + copies).map(|id| (format!("n{id}"), "r".into(), String::new()));
     let mut layout = Layout::plan(ClusterId(1), Bytes::new(), Placement::Global, nodes);
     let (copies, seats) = ((seats..seats + copies).map(NodeId).collect(), (0..seats).map(NodeId).collect());
-    layout.groups = vec![ogv_core::Group { seats, copies, ..Default::default() }];
+    layout.groups = vec![ogv_core::Group { seats, copies, retired: false }];
     layout
 }
 

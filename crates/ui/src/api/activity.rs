@@ -12,7 +12,7 @@ use serde::Deserialize;
 use serde_json::json;
 
 use super::Shared;
-use crate::wire::{self, Answer, Path};
+use crate::wire::{self, Answer, Path, Who};
 
 /// Operations looked at in one call, shared among the streams. Each stream gives at least its newest pack.
 const SAMPLE: usize = 512;
@@ -52,7 +52,8 @@ pub async fn activity(session: Shared, Json(Since { since, shown }): Json<Since>
     };
     let edits = || sample.iter().filter(|(op, _)| (1..=BULK_FILES).contains(&op.files.len()));
     let files = edits().flat_map(|(op, weight)| op.files.iter().map(|(file, _)| (*file, *weight)));
-    let files = rank(files);
+    let busy = edits().map(|(op, weight)| (Who::from(&op.credit), *weight));
+    let (files, busy) = (rank(files), rank(busy));
     let paths = BTreeMap::from_iter(
         edits().flat_map(|(op, _)| &op.files).map(|(file, path)| (*file, Path::of(path))),
     );
@@ -70,8 +71,8 @@ pub async fn activity(session: Shared, Json(Since { since, shown }): Json<Since>
     };
     Ok(Json(json!({
         "cut": Token { packs: cut, ..token }.to_string(), "sampled": sampled,
-        "exact": !sampled && files.len() < RANKED,
-        "rows": rows, "withdrawn": withdrawn, "files": files,
+        "exact": !sampled && files.len().max(busy.len()) < RANKED,
+        "rows": rows, "withdrawn": withdrawn, "files": files, "authors": busy,
     })))
 }
 

@@ -11,7 +11,6 @@ mod history;
 mod names;
 mod operation;
 mod search;
-mod top;
 
 use std::sync::Arc;
 
@@ -73,7 +72,6 @@ pub fn router(client: Client) -> Router {
         .route("/tags", post(names::tags))
         .route("/authors", post(names::authors))
         .route("/activity", post(activity::activity))
-        .route("/top", post(top::top))
         .route("/history", post(history::history))
         .route("/operation", post(operation::operation))
         .route("/conflicts", post(conflicts::conflicts))

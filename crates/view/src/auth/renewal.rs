@@ -1,9 +1,19 @@
 //! Which new grants are taken: one must do what it says, and must not pass for someone else.
 
-use ogv_core::{Format, Grant, Kind, OpId, Operation, PublicKey, Result, covers, fail};
+use ogv_core::{Format, Grant, Kind, Limits, OpId, Operation, Result, fail};
 
 use super::Catalog;
 use super::grants::{Granted, List, granter};
+
+/// Whether one grant allows all that another does, for as long.
+pub fn covers((grant, limits): (&Grant, &Limits), (other, within): (&Grant, &Limits)) -> bool {
+    let may_grant = |grant: &Grant, limits: &Limits| grant.kind == Kind::Person || limits.can_grant;
+    within.are_within(limits)
+        && (grant.kind == other.kind || (grant.kind, other.kind) == (Kind::Person, Kind::Agent))
+        && grant.admin >= other.admin
+        && grant.vouch >= other.vouch
+        && may_grant(grant, limits) >= may_grant(other, within)
+}
 
 /// See [`Granted::has_leads`].
 pub fn has_leads(op: &Operation) -> bool {
@@ -22,27 +32,16 @@ impl Catalog {
         in_force.any(|new| covers(new.rights(), old.rights()) && holder(&new) == holder(&old))
     }
 
-    /// Whether no grant could put a key in force again.
-    pub(super) fn has_stopped(&self, key: PublicKey) -> bool {
-        self.is_revoked(key) || self.revoked_lead(key).is_some()
-    }
-
-    /// The name of one.
-    fn revoked_lead(&self, key: PublicKey) -> Option<String> {
-        let mut leads = Default::default();
-        self.grants.add_leads(key, &mut leads);
-        leads.into_iter().find(|(key, _)| self.is_revoked(*key)).map(|(_, name)| name)
-    }
-
     /// For an operation that is new at the time `now`, and whose author is authorised.
     pub fn check_grant(&self, op: &Operation, now: u64) -> Result<()> {
         let Some(new) = op.grant() else { return Ok(()) };
         self.check_name(op, new)?;
-        self.check_succession(op, new)?;
         if self.is_revoked(new.key) {
             fail!(Invalid, "the key {} is revoked, which is for good", new.key; "make a new key");
         }
-        if let Some(lead) = self.revoked_lead(new.key).filter(|_| has_leads(op)) {
+        let mut leads = Default::default();
+        self.grants.add_leads(new.key, &mut leads);
+        if let Some((_, lead)) = leads.iter().find(|(key, _)| has_leads(op) && self.is_revoked(*key)) {
             fail!(Invalid, "the key {} has stopped with that of {lead:?}, which is for good", new.key; "make a new key");
         }
         // A grant is never replaced, so a later one can only add to those that are in force.

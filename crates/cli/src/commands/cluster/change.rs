@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use ogv_client::Client;
 use ogv_core::api::{Health, NodeStatus, Target};
-use ogv_core::{Group, Layout, NodeId, Outlive, SecretKey, Shard, SignedLayout, Wanted, fail};
+use ogv_core::{Layout, NodeId, Outlive, SecretKey, Shard, SignedLayout, Wanted, fail};
 use ogv_server::{ClusterDir, Config, Host, check_distinct, node_named};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
@@ -90,7 +90,7 @@ pub struct Replace {
 
 /// Take nodes out of the cluster, once the others serve their files
 ///
-/// They may be running or dead. One that keeps a replica group's packs must first be let go by `ogv cluster dissolve`.
+/// They may be running or dead. One that keeps a replica group's packs cannot be removed, only replaced.
 #[derive(clap::Args)]
 pub struct Remove {
     /// The cluster's directory
@@ -198,19 +198,14 @@ pub async fn replace(args: Replace, cx: &Context) -> Result<()> {
     hand_over(&cluster, &hosts, cx).await
 }
 
-pub fn group_numbered(layout: &Layout, number: usize) -> Result<&Group> {
-    match layout.groups.get(number) {
-        Some(group) => Ok(group),
-        None => fail!(NotFound, "the cluster has no group {number}; `ogv cluster status` lists them"),
-    }
-}
-
 pub async fn retire(args: Retire, cx: &Context) -> Result<()> {
     let client = connect(args.dir.as_deref(), cx).await?;
     let (before, statuses) = (client.cluster().layout().layout.groups.len(), client.status().await?);
     let layout = change(&client, Force::default(), |layout| {
-        group_numbered(layout, args.group)?;
-        layout.groups[args.group].retired = true;
+        let Some(group) = layout.groups.get_mut(args.group) else {
+            fail!(NotFound, "the cluster has no group {}; `ogv cluster status` lists them", args.group);
+        };
+        group.retired = true;
         layout.open_groups(|id| statuses.iter().any(|it| it.node == id && it.health == Health::Ready));
         Ok(())
     })
@@ -218,7 +213,7 @@ pub async fn retire(args: Retire, cx: &Context) -> Result<()> {
     let opened = Vec::from_iter(before..layout.layout.groups.len());
     let is_down =
         |id: &&NodeId| statuses.iter().any(|it| it.node == **id && it.health == Health::Unreachable);
-    let down = layout.layout.groups[args.group].voters().iter().filter(is_down);
+    let down = layout.layout.groups[args.group].seats.iter().filter(is_down);
     let down = Vec::from_iter(down.map(|&id| &layout.layout.node(id).name));
     for name in &down {
         output::warn(&format!(
@@ -227,11 +222,7 @@ pub async fn retire(args: Retire, cx: &Context) -> Result<()> {
         ));
     }
     cx.print(&json!({"layout_version": layout.layout.version, "opened": opened, "down": down}), |out| {
-        writeln!(
-            out,
-            "Group {} takes no more writes. Keep its nodes running, unless you `ogv cluster dissolve` it.",
-            args.group
-        )?;
+        writeln!(out, "Group {} takes no more writes. Keep its nodes running.", args.group)?;
         for group in &opened {
             writeln!(
                 out,
@@ -313,7 +304,7 @@ async fn move_shards(client: &Client, wanted: &Layout, leaving: &[NodeId], cx: &
 async fn open(dir: &Path, cx: &Context) -> Result<(ClusterDir, Client)> {
     let (mut cluster, client) = (ClusterDir::open(dir)?, connect(Some(dir), cx).await?);
     let (own, running) = (&cluster.layout.layout, &client.cluster().layout().layout);
-    if own.version > running.version && own.losses().eq(running.losses()) && !own.lets_holders_go(running) {
+    if own.version > running.version && own.losses().eq(running.losses()) {
         cluster.force(&cluster.layout).await?;
         client.welcome().await?;
     }
@@ -367,7 +358,7 @@ async fn hand_over(cluster: &ClusterDir, hosts: &[Host], cx: &Context) -> Result
 }
 
 /// Waits until every node but the `leaving` has the newest layout, and serves its own shards.
-pub async fn await_ready(client: &Client, leaving: &[NodeId], patience: Duration) -> Result<()> {
+async fn await_ready(client: &Client, leaving: &[NodeId], patience: Duration) -> Result<()> {
     let (layout, started) = (&client.cluster().layout().layout, Instant::now());
     let bar = output::progress("Nodes that serve their share");
     let staying = BTreeSet::from_iter(layout.members().filter(|id| !leaving.contains(id)));

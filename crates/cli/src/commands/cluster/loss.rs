@@ -10,12 +10,11 @@ use futures::future::join_all;
 use ogv_client::Client;
 use ogv_core::api::{Health, Protection, Whose};
 use ogv_core::branch::{Protect, scope_in_words};
-use ogv_core::{Body, Code, Position, PublicKey, RepoPath, Signed, StreamId, fail};
+use ogv_core::{Body, Code, Error, Position, PublicKey, RepoPath, Signed, StreamId, fail};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
 use super::change::{Force, change};
-use super::code_of;
 use super::rescue::{self, Rescue};
 use crate::commands::bundle::{Sender, tell_of_held};
 use crate::context::Context;
@@ -247,6 +246,10 @@ async fn end_stand_ins(admin: &Client) -> Result<()> {
 /// A session that has seen nothing.
 fn fresh(admin: &Client) -> Client {
     admin.cluster().client_for(admin.signer().key.clone(), admin.signer().author)
+}
+
+fn code_of(failure: &anyhow::Error) -> Option<Code> {
+    failure.downcast_ref().map(|error: &Error| error.code)
 }
 
 /// The `owed` rules are left for a later run to make again.

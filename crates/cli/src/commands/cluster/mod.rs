@@ -1,7 +1,6 @@
 //! `ogv cluster`: making a cluster, running it on this machine, looking at it and changing it.
 
 mod change;
-mod dissolve;
 mod found;
 mod local;
 mod loss;
@@ -20,7 +19,6 @@ use anyhow::Result;
 pub use found::FirstRun;
 pub use local::PATIENCE;
 use ogv_client::{Client, Home};
-use ogv_core::{Code, Error};
 use ogv_server::ClusterDir;
 pub use upgrade::upgrade_served;
 
@@ -60,7 +58,6 @@ enum Command {
     Add(change::Add),
     Rebalance(change::Rebalance),
     Retire(change::Retire),
-    Dissolve(dissolve::Args),
     Replace(change::Replace),
     Remove(change::Remove),
     Outlive(outlive::Args),
@@ -79,17 +76,12 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         Command::Add(args) => change::add(args, cx).await,
         Command::Rebalance(args) => change::rebalance(args, cx).await,
         Command::Retire(args) => change::retire(args, cx).await,
-        Command::Dissolve(args) => dissolve::run(args, cx).await,
         Command::Remove(args) => change::remove(args, cx).await,
         Command::Outlive(args) => outlive::run(args, cx).await,
         Command::Upgrade(args) => upgrade::run(args, cx).await,
         Command::AcceptLoss(args) => loss::run(args, cx).await,
         Command::Replace(args) => change::replace(args, cx).await,
     }
-}
-
-fn code_of(failure: &anyhow::Error) -> Option<Code> {
-    failure.downcast_ref().map(|error: &Error| error.code)
 }
 
 /// Connects to the cluster in `dir` if one is given, whatever OGV_URL says.

@@ -53,7 +53,6 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         json!({
             "name": node.name, "region": node.region, "address": node.address, "health": status.health,
             "lag": status.lag, "alarms": status.alarms, "layout_version": status.layout_version,
-            "keeps": Vec::from_iter(layout.kept_by(status.node)),
             "group": layout.seat_of(status.node), "takes_writes": layout.takes_writes(status.node),
             "shards": node.shards.iter().count(), "metrics": status.metrics,
             "release": release_of(status).map(|it| it.to_string()),

@@ -60,9 +60,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let (mut out, mut shown, mut advice) = (cx.paged(), Vec::new(), None);
     let printing = async {
         while let Some(conflict) = reports.try_next().await? {
-            if advice.is_none() {
-                advice = Some(deciding(&conflict, !cx.json && client.would_merge(&conflict).await));
-            }
+            advice.get_or_insert_with(|| deciding(&conflict));
             if cx.json {
                 let start = if shown.is_empty() { r#"{"conflicts":["# } else { "," };
                 write!(out, "{start}{}", as_json(&conflict))?;
@@ -93,9 +91,9 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     out.finish()?;
     match advice {
         Some(_) if cx.json => {}
-        Some(command) => hint(format!(
-            "run `{command}`; it takes --keep OP, --all, --merge, --drop, --file FILE or --tool CMD"
-        )),
+        Some(command) => {
+            hint(format!("run `{command}`; it takes --keep OP, --all, --drop, --file FILE or --tool CMD"))
+        }
         None => hint_if_absent(client, &scope).await?,
     }
     Ok(())

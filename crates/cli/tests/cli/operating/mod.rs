@@ -4,7 +4,6 @@ mod backups;
 mod changes;
 mod delivery;
 mod faults;
-mod fleet;
 mod keys;
 mod load;
 mod processes;

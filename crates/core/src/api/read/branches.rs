@@ -83,13 +83,8 @@ pub struct Signatory {
     pub limits: Limits,
     /// Its key is not revoked, and has not expired without being renewed.
     pub is_in_force: bool,
-    /// Its key or a sponsor's is revoked, and it has not been granted again under that sponsor's new key. One that has only
-    /// expired has signed nothing since, so its work stays good.
-    pub is_revoked: bool,
     /// Of an agent, the key and name of whoever granted it, and so on up to a person.
     pub sponsors: Vec<(PublicKey, String)>,
-    /// Of a person, the keys that this one has [replaced](crate::SUCCEEDS_LABEL), and those that they had.
-    pub replaces: Vec<PublicKey>,
 }
 
 /// One branch's share of a published merge.

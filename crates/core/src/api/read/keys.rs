@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Author;
-use crate::{Limits, OpId, PublicKey};
+use crate::{Limits, OpId};
 
 /// Which grants to list. Revoked ones are among them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,8 +27,4 @@ pub struct KeyFacts {
     pub limits: Limits,
     /// The grant of whoever made it.
     pub by: OpId,
-    /// The same person's key that this one [replaces](crate::SUCCEEDS_LABEL).
-    pub replaces: Option<PublicKey>,
-    /// Its own key is revoked, or that of an agent that has granted it. So no new key of its sponsor's can bring it back.
-    pub has_stopped: bool,
 }

@@ -72,20 +72,6 @@ pub struct By {
     pub vouched: Option<String>,
 }
 
-impl By {
-    /// All that these grants have signed, in whoever's name.
-    pub fn signers(grants: Vec<OpId>) -> Self {
-        Self { grants, vouched: Some(String::new()) }
-    }
-
-    pub fn passes(&self, summary: &Summary) -> bool {
-        match (&summary.vouched, &self.vouched) {
-            (Some(name), wanted) if wanted.as_deref() != Some("") => wanted.as_ref() == Some(name),
-            _ => self.grants.contains(&summary.author),
-        }
-    }
-}
-
 /// A place in a log, which means the same on every node. The greater is the newer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LogCursor {

@@ -44,12 +44,7 @@ fn layout(placement: Placement) -> Box<SignedLayout> {
         genesis: "genesis".into(),
         placement,
         nodes: vec![node],
-        groups: vec![Group {
-            seats: vec![NodeId(1)],
-            copies: vec![NodeId(2)],
-            retired: true,
-            ..Group::default()
-        }],
+        groups: vec![Group { seats: vec![NodeId(1)], copies: vec![NodeId(2)], retired: true }],
         adopted: vec![(pack(1).stream, 302)],
     };
     Box::new(layout.sign(&SecretKey::from_seed([7; 32])))

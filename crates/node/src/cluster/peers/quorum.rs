@@ -18,16 +18,15 @@ const HEDGE: Duration = Duration::from_millis(350);
 const TRIED: usize = 3;
 
 impl Peers {
-    /// The answers of most [trustees](Group::trustees) of `group`.
+    /// The answers of most seats of `group`.
     pub async fn ask_most<T: DeserializeOwned + Default>(
         &self,
         group: &Group,
         call: &PeerCall,
     ) -> Result<Vec<T>> {
         let ask = |&seat| self.call_within::<T>(PATIENCE, seat, call);
-        let trustees = group.trustees();
-        let (mut asked, mut answers) = (FuturesUnordered::from_iter(trustees.iter().map(ask)), Vec::new());
-        while 2 * answers.len() <= trustees.len() {
+        let (mut asked, mut answers) = (FuturesUnordered::from_iter(group.seats.iter().map(ask)), Vec::new());
+        while answers.len() < group.majority() {
             match asked.next().await {
                 Some(Ok(answer)) => answers.push(answer),
                 Some(Err(_)) => {}

@@ -20,8 +20,9 @@ use crate::views::LiveView;
 
 /// Whether a group may have saved an attempt or a step: it is of the home, or of a region that was the home before.
 fn has_claims(layout: &Layout, group: usize) -> bool {
+    let is_left = |it: &Group| it.seats.iter().any(|&seat| !layout.node(seat).is_removed());
     let was_home = |it: &Group| layout.homes().any(|home| layout.node(it.seats[0]).region == home);
-    layout.groups.get(group).is_none_or(was_home)
+    layout.groups.get(group).is_none_or(|it| was_home(it) && is_left(it))
 }
 
 /// Whether only the home may save an operation. A move or a delete with no claim could split a change that lands there.

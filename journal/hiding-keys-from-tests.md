@@ -44,4 +44,4 @@ A second round of testing read the key in four more ways:
 
 Root's test stays in the machine's namespaces, so it keeps its [power over the network](bugs/roots-test-may-listen-on-a-low-port.md). It loses every power that reads a file by other means than its path, such as by its handle, or that gets into the kernel's memory. It may not write `/proc`, where `core_pattern` would run a program outside.
 
-Sockets are left open, since tests use databases and build daemons. So a user who may use Docker's socket has a test that can do anything.
+Sockets were left open at first, since tests use databases and build daemons. A test then [took the key through one](bugs/a-test-asks-a-daemon-for-the-key.md). So they must now be named, as must [variables](bugs/a-test-has-its-queues-variables.md).

@@ -37,7 +37,6 @@ Testers and readers left these suspicions of lost work or wrong answers, with no
 
 | Suspicion | What the code says |
 |---|---|
-| Any key can displace an old edit by saying that it has just checked. | Nodes do [believe that](../docs/requests.md#stale-edits). It takes a granted key and a client that is altered to lie. The displaced edit is named in a conflict. |
 | An attempt is both published and voided. | [Two](bugs/claim-is-not-published-and-voided-at-once.md) [ways](bugs/stalled-publish-meets-no-late-void.md) are closed. A witness that is removed still counts as having refused, without being asked. |
 | A lone seat drops its last record. | That takes damage to this record and a loss of power. Its bytes are then [those of a torn write](pack-logs.md#damage-or-a-torn-write-with-one-seat). |
 | A repeated `submit` is refused for good, and its first try is merged after all. Seen once under load, with only reviewed work merged. | The client gives up an unconfirmed merge once the branch has newer work. It then says `not_confirmed` only while its view has a pending attempt, and so may miss one that is still being saved. |

@@ -29,6 +29,7 @@ A file that had only moved the new lines was refused too, which stopped a run of
 
 A version from before the clone is one that the copy never had. A land reads each file's gaps anyway, and those show whether it changes every place of the newest edit. Only then does it fetch the last 16 versions, and note them as a sync would have.
 Going by an old time or by an old commit of Git's needs no call, but misses a plain `cp`, and refuses every unpacked update of vendored code. Fetching earlier versions in the clone would make each clone several times as dear.
+That [refused sound work](a-version-that-the-copy-never-had.md), so such a version now needs one of those two signs as well.
 
 **Test.** In `checks/bugs/tests/copies/`: `older-version-that-comes-back-reverts-nothing.py`, `older-version-that-a-sync-has-merged-reverts-nothing.py`, `edit-after-git-restore-reverts-nothing-in-silence.py`, `hard-linked-copy-reverts-nothing.py` and `copy-with-linked-data-reverts-nothing.py`.
 

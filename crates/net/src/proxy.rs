@@ -27,14 +27,18 @@ impl Proxy {
         let unusable =
             || Error::new(Code::Malformed, "HTTPS_PROXY is not of the form http://[USER:PASSWORD@]HOST:PORT");
         let Ok(node) = format!("https://{address}").parse() else { return Ok(None) };
-        let has_user = url.contains('@');
+        // The library parts it at the first `@`, and would take the rest of a password for the host.
+        let (user, host) = url.rsplit_once('@').map_or((None, &url[..]), |(user, host)| (Some(user), host));
+        let is_cut =
+            user.is_some_and(|it| it.split_once("://").map_or(it, |it| it.1).contains(['#', '/', '?']));
+        let url = user.map_or(host.into(), |user| format!("{}@{host}", user.replace('@', "%40")));
         // The library takes `*` for any name, but for no address.
         let matcher = Matcher::builder().https(url).no(direct.as_str()).build_strict();
         match matcher.map(|it| it.intercept(&node)) {
             _ if direct.trim() == "*" => Ok(None),
             Ok(None) => Ok(None),
-            // A `#`, `/` or `?` in the password has made a host of the user's name.
-            Ok(Some(proxy)) if has_user && proxy.basic_auth().is_none() => {
+            // A `#`, `/` or `?` in the password makes a host of what stands before it.
+            _ if is_cut => {
                 Err(unusable().with_hint("write `#`, `/` and `?` in the password as `%23`, `%2F` and `%3F`"))
             }
             Ok(Some(proxy)) if proxy.uri().scheme_str() == Some("http") => Ok(Some(Self(proxy))),

@@ -6,10 +6,11 @@ use ogv_client::{Client, Landed};
 use ogv_core::{FileId, RepoPath, Result};
 
 use crate::apply::Synced;
-use crate::changes::{Change, Was, online};
+use crate::changes::{Change, Survey, Was, online};
 use crate::index::Updates;
 use crate::stage::{Candidate, Verdict};
 use crate::state::State;
+use crate::volumes::Volumes;
 use crate::{Skipped, SyncTo, WorkingCopy};
 
 impl WorkingCopy {
@@ -28,7 +29,12 @@ impl WorkingCopy {
             None => None,
         };
         let is_named = |path: &RepoPath| scopes.iter().any(|scope| path.is_within(scope));
-        let mut changes = self.survey(scopes, false)?.files;
+        let Survey { files: mut changes, masked, .. } = self.survey(scopes, false)?;
+        let (volumes, moved) = (Volumes::of(&self.tree), changes.iter().flat_map(|it| &it.was));
+        let moved = BTreeSet::from_iter(moved.map(|was| was.tracked.file));
+        let unmounted = masked.into_iter().filter(|was| self.hides(&volumes, &was.place, true).is_none());
+        let unmounted = unmounted.filter(|was| !moved.contains(&was.tracked.file));
+        changes.extend(unmounted.map(|was| Change { was: Some(was), now: None }));
         changes.retain(|change| change.entries().any(|entry| is_named(&entry.path)));
         let olds = Vec::from_iter(changes.iter().flat_map(|change| &change.was));
         let candidate = |was: &&Was| Candidate {

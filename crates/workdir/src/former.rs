@@ -4,7 +4,7 @@
 //! `clean` takes out all that has come since, and that looks like the user's own edit. In such a copy, this records what
 //! each of Git's blobs stood for when its path moved on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gix::ObjectId;
 use ogv_core::api::Content;
@@ -118,6 +118,17 @@ impl WorkingCopy {
         self.home.write(FILE, &seal(&Stored::from_iter(each)))
     }
 
+    /// For each path, the hashes of the versions that Git could put back there.
+    pub(crate) fn versions_in_git(&self, paths: &[&RepoPath]) -> Vec<Vec<Hash>> {
+        let git = OwnGit::at(&self.home.root).map(|git| git.contents(DEPTH)).unwrap_or_default();
+        let hashes = |path: &&RepoPath| {
+            let committed = git.commits.iter().filter_map(|&commit| git.committed(commit, path));
+            let blobs = BTreeSet::from_iter(committed.chain(git.staged(path)));
+            blobs.into_iter().flat_map(|blob| git.hashes(blob)).collect()
+        };
+        paths.iter().map(hashes).collect()
+    }
+
     /// Whether each of the changes goes back to what Git has.
     pub(crate) fn put_back_by_git(&self, changes: &[Change]) -> Result<Vec<bool>> {
         let Some(git) = OwnGit::at(&self.home.root).map(|git| git.contents(DEPTH)) else {
@@ -168,7 +179,7 @@ impl WorkingCopy {
             return Ok(None);
         };
         Ok(origins.into_iter().find(
-            |it| matches!(kept.get(it), Some(Content::Text(former)) if is_made_from(former, base, &text) == Some(true)),
+            |it| matches!(kept.get(it), Some(Content::Text(former)) if is_made_from(former, base, &text, false) == Some(true)),
         ))
     }
 }

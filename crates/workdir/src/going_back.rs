@@ -2,47 +2,80 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use ogv_client::Client;
 use ogv_core::api::Content;
-use ogv_core::{Entry, Hash, RepoPath, Result, fail};
+use ogv_core::{Entry, FileId, Hash, RepoPath, Result, fail};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use crate::changes::{Change, Now, Was};
-use crate::outdated::{Key, Outdated, TEXTS, carried, is_made_from, with_clashes};
-use crate::stage::{Candidate, Trouble, Verdict};
-use crate::tracked::hash_of;
+use crate::outdated::{Key, Outdated, TEXTS, are_alike, carried, is_made_from, with_clashes};
+use crate::stage::{Candidate, Stuck, Trouble, Verdict};
+use crate::step::Step;
+use crate::tracked::{Tracked, hash_of};
 use crate::{Land, WorkingCopy};
 
 /// How many paths a refusal names.
 const NAMED: usize = 8;
 /// The versions that every edit is compared with. One would not do, as the last sync may have undone the one before.
 const NEWEST: usize = 2;
+/// What arrives at a path that a sync leaves empty.
+const NO_FILE: Hash = Hash([0; 32]);
 /// The files whose texts are in memory together.
 const AT_ONCE: usize = 4096;
 
-/// `None` unless the change has bytes that may be old.
-fn key_of(change: &Change) -> Option<Key> {
-    let now = change.now.as_ref().filter(|_| change.changes_bytes())?;
-    Some(change.was.as_ref().map_or(Key::of_path(&now.entry.path), |was| Key::of_file(was.tracked.file)))
+/// What a version at `path` is filed under. The id follows a move, and the path outlasts an id.
+fn keys(path: &RepoPath, file: Option<FileId>) -> impl Iterator<Item = Key> + use<> {
+    [Key::of_path(path)].into_iter().chain(file.map(Key::of_file))
+}
+
+/// None unless the change has bytes that may be old.
+fn keys_of(change: &Change) -> impl Iterator<Item = Key> {
+    let now = change.now.iter().filter(|_| change.changes_bytes());
+    now.flat_map(|now| keys(&now.entry.path, change.was.as_ref().map(|was| was.tracked.file)))
+}
+
+/// The file's path and record once the verdict is carried out, if it is in the tree.
+fn arrival((candidate, verdict): &(Candidate, Verdict)) -> Option<(&RepoPath, &Tracked)> {
+    match verdict {
+        Verdict::Record { tracked, .. } => candidate.here.as_ref().map(|it| &it.1).zip(tracked.as_ref()),
+        _ => verdict.step()?.new.as_ref().map(|(path, new)| (path, new)),
+    }
+}
+
+/// Whether the user is to choose between the file's old lines and some that arrive, and may well take the old.
+fn offers_a_choice(candidate: &Candidate) -> bool {
+    matches!(candidate.trouble, Some(Trouble::Marked(_)))
+        && !matches!(candidate.stuck, Some(Stuck::Brought(..)))
+        || matches!(candidate.stuck, Some(Stuck::Kept(..)))
+        || candidate.decided.is_some()
 }
 
 impl WorkingCopy {
-    /// Call it before a sync takes its steps. Who merges held or stuck lines may well choose the older side.
+    /// Call it before a sync takes its steps.
     pub(crate) fn note_outdated(&self, verdicts: &[(Candidate, Verdict)], switches: bool) -> Result<()> {
-        let replaced = |(candidate, verdict): &(Candidate, Verdict)| {
-            let is_plain =
-                candidate.trouble.is_none() && candidate.decided.is_none() && candidate.stuck.is_none();
-            let (was, path) = candidate.here.as_ref().filter(|_| is_plain)?;
-            let key = match &verdict.step()?.new {
-                Some((_, new)) if new.hash != was.hash => Key::of_file(candidate.file),
+        let mut records = Vec::new();
+        for each @ (candidate, verdict) in verdicts {
+            let (new, leaves) = (arrival(each), verdict.step().and_then(Step::leaving).is_some());
+            let new = new.filter(|(_, new)| candidate.here.as_ref().is_none_or(|it| it.0.hash != new.hash));
+            records.extend(new.map(|(path, new)| (Key::of_arrivals(path), new.hash)));
+            let Some((was, place)) = &candidate.here else { continue };
+            let mut under = Vec::new();
+            if let Some((path, _)) = new.filter(|_| !offers_a_choice(candidate)) {
+                under.extend(keys(path, Some(candidate.file)));
+            }
+            let takes_back = match arrival(each) {
+                Some(_) => was.hash != Hash::of(b""),
                 // Only a delete can be taken back: not a held new file, nor one that another branch lacks.
-                None if !switches && self.state.seen(was.file).is_some() => Key::of_path(path),
-                _ => return None,
+                None => !switches && candidate.trouble.is_none() && self.state.seen(was.file).is_some(),
             };
-            Some((key, was.hash))
-        };
-        let mut records = Vec::from_iter(verdicts.iter().filter_map(replaced));
+            if leaves && takes_back {
+                under.push(Key::of_path(place));
+                records.push((Key::of_arrivals(place), NO_FILE));
+            }
+            records.extend(under.into_iter().map(|key| (key, was.hash)));
+        }
         let merges = Vec::from_iter(verdicts.iter().filter_map(|it| self.merge_in(it).transpose()));
         for some in merges.into_iter().collect::<Result<Vec<_>>>()?.chunks(AT_ONCE) {
             records.extend(self.outdated_by_merging(some)?);
@@ -52,26 +85,23 @@ impl WorkingCopy {
     }
 
     fn merge_in(&self, (candidate, verdict): &(Candidate, Verdict)) -> Result<Option<Merge>> {
-        if let Some(step) =
-            verdict.step().filter(|_| candidate.decided.is_none() && candidate.stuck.is_none())
-            && let (Some((tracked, place)), Some(old), Some((_, new))) =
+        let without_stuck =
+            if let Some(Stuck::Kept(_, base)) = &candidate.stuck { Some(base.clone()) } else { None };
+        if let Some(step) = verdict.step()
+            && let (Some((tracked, place)), Some(old), Some((path, new))) =
                 (&candidate.here, &step.old, &step.new)
-            && old.edited
-            && ![old.hash, new.hash].contains(&tracked.hash)
+            && (without_stuck.is_some() || old.edited && ![old.hash, new.hash].contains(&tracked.hash))
             && let Some(local) = self.tree.look(place)?
         {
             let entry = |mode| Entry { path: place.clone(), mode };
             let was = Was { entry: entry(tracked.mode), place: place.clone(), tracked: *tracked };
             let now = Now { entry: entry(old.mode), size: local.stamp.size, hash: Some(old.hash) };
-            let (change, has_markers) = (
-                Change { was: Some(was), now: Some(now) },
-                matches!(candidate.trouble, Some(Trouble::Marked(_))),
-            );
             return Ok(Some(Merge {
-                change,
-                key: Key::of_file(candidate.file),
+                change: Change { was: Some(was), now: Some(now) },
+                keys: keys(path, Some(candidate.file)).collect(),
                 next: new.hash,
-                has_markers,
+                offers_a_choice: offers_a_choice(candidate),
+                without_stuck,
             }));
         }
         Ok(None)
@@ -85,7 +115,8 @@ impl WorkingCopy {
         let changes = Vec::from_iter(merges.iter().map(|it| it.change.clone()));
         let mut origins = self.outdated_origins(&changes)?;
         origins.iter_mut().zip(self.origins_in_git(&changes)?).for_each(|(all, more)| all.extend(more));
-        let open = merges.iter().zip(origins).filter(|(it, origins)| it.has_markers || !origins.is_empty());
+        let open =
+            merges.iter().zip(origins).filter(|(it, origins)| it.offers_a_choice || !origins.is_empty());
         let open = Vec::from_iter(open.filter_map(|(it, origins)| {
             Some((
                 it,
@@ -101,13 +132,14 @@ impl WorkingCopy {
             let (Some(base), Some(next)) = (text_in(&kept, &base), text_in(&kept, &merge.next)) else {
                 continue;
             };
-            let ours = if merge.has_markers { self.text(now)? } else { None };
-            let seen = ours.map(|ours| with_clashes(base, &ours, next));
+            let ours = if merge.offers_a_choice { self.text(now)? } else { None };
+            let seen =
+                ours.map(|ours| with_clashes(merge.without_stuck.as_deref().unwrap_or(base), &ours, next));
             let gone_back = origin.and_then(|it| text_in(&kept, &it)).map(|it| carried(it, base, next));
             for text in seen.into_iter().chain(gone_back).filter(|it| it != next) {
                 let hash = Hash::of(&text);
                 self.bases.keep(&hash, Content::Text(text.into()));
-                records.push((merge.key, hash));
+                records.extend(merge.keys.iter().map(|key| (*key, hash)));
             }
         }
         Ok(records)
@@ -145,31 +177,55 @@ impl WorkingCopy {
         }
         // What the user has gone back to on purpose is outdated no longer.
         let meant = changes.iter().zip(origins).filter(|_| !how.dry_run);
-        let meant =
-            meant.flat_map(|(it, origins)| origins.into_iter().filter_map(|hash| Some((key_of(it)?, hash))));
+        let meant = meant.flat_map(|(it, origins)| origins.into_iter().map(move |hash| (it, hash)));
+        let meant = meant.flat_map(|(it, hash)| keys_of(it).map(move |key| (key, hash)));
         Outdated::of(&self.home).forget(meant).map(|()| gone_back)
     }
 
-    /// Notes as outdated what the files had before the clone, and refuses the changes that go back to it. Each comes with
-    /// the stamp of the edit that it overwrites. Only the cluster has those versions, so no other file's are fetched.
-    pub(crate) async fn refuse_going_before_the_clone(
+    /// Fetches the earlier versions that the copy has had but has no text of, and refuses the changes that go back to
+    /// them. Each change comes with the stamp of the edit that it overwrites, so no other file's are fetched.
+    ///
+    /// A version from before the clone counts only if the copy's own Git has it, or the file's time is from before the
+    /// clone too. Otherwise it is a revert by hand, or a formatter's work.
+    pub(crate) async fn refuse_going_back_unseen(
         &self,
         client: &Client,
         overwriting: Vec<(&Change, u64)>,
         how: &Land<'_>,
     ) -> Result<Vec<RepoPath>> {
         let (outdated, cloned) = (Outdated::of(&self.home), self.home.set_up_at()?);
-        let older = overwriting.into_iter().filter(|(_, stamp)| *stamp <= cloned);
-        let mut older = Vec::from_iter(older.filter_map(|(it, _)| Some((it, it.was.as_ref()?, key_of(it)?))));
-        let known = outdated.versions(older.iter().map(|it| it.2))?;
-        older.retain(|(_, _, key)| known[key].is_empty());
-        let trails = Vec::from_iter(older.iter().map(|(_, was, _)| self.state.trail(was.tracked.file)));
+        let known = outdated.versions(overwriting.iter().flat_map(|it| keys_of(it.0)))?;
+        let newest = |change| keys_of(change).find_map(|key| known[&key].first().copied());
+        let bases =
+            overwriting.iter().filter_map(|(it, _)| Some([newest(it)?, it.was.as_ref()?.tracked.hash]));
+        let kept = self.bases.find(bases.flatten());
+        // Each comes with the only versions that count, unless all do.
+        let (mut wanted, mut unproven) = (Vec::new(), Vec::new());
+        for (change, was, stamp) in
+            overwriting.iter().filter_map(|(it, at)| Some((*it, it.was.as_ref()?, *at)))
+        {
+            match newest(change) {
+                Some(former) if [former, was.tracked.hash].iter().all(|it| kept.contains_key(it)) => {}
+                Some(_) => wanted.push((change, was, None)),
+                None if stamp > cloned => {}
+                None if self.tree.look(change.path())?.is_some_and(|it| it.stamp.written_ms() < cloned) => {
+                    wanted.push((change, was, None));
+                }
+                None => unproven.push((change, was)),
+            }
+        }
+        if !unproven.is_empty() {
+            let in_git = self.versions_in_git(&Vec::from_iter(unproven.iter().map(|it| it.0.path())));
+            let in_git = unproven.into_iter().zip(in_git).filter(|(_, hashes)| !hashes.is_empty());
+            wanted.extend(in_git.map(|((change, was), hashes)| (change, was, Some(hashes))));
+        }
+        let trails = Vec::from_iter(wanted.iter().map(|(_, was, _)| self.state.trail(was.tracked.file)));
         let mut records = Vec::new();
         let mut keep = |place: usize, content: Content| {
-            let ((_, was, key), hash) = (older[place], hash_of(&content));
-            if hash != was.tracked.hash {
+            let ((change, was, only), hash) = (&wanted[place], hash_of(&content));
+            if hash != was.tracked.hash && only.as_ref().is_none_or(|only| only.contains(&hash)) {
                 self.bases.keep(&hash, content);
-                records.push((key, hash));
+                records.extend(keys_of(change).map(|key| (key, hash)));
             }
         };
         client.earlier_versions(&trails, TEXTS, &mut keep).await?;
@@ -177,19 +233,31 @@ impl WorkingCopy {
             return Ok(Vec::new());
         }
         self.bases.finish();
+        self.bases(Some(client), &Vec::from_iter(wanted.iter().map(|it| it.1))).await?;
         outdated.note(records.into_iter().rev())?;
-        self.refuse_going_back(&Vec::from_iter(older.iter().map(|it| it.0.clone())), how)
+        self.refuse_going_back(&Vec::from_iter(wanted.iter().map(|it| it.0.clone())), how)
     }
 
     /// For each change, the versions that syncs have replaced and that it goes back to.
     fn outdated_origins(&self, changes: &[Change]) -> Result<Vec<Vec<Hash>>> {
-        let versions = Outdated::of(&self.home).versions(changes.iter().filter_map(key_of))?;
-        let mut suspects = Vec::from_iter(changes.iter().map(|change| Suspect {
-            change,
-            outdated: key_of(change).map_or(&[][..], |key| &versions[&key]),
-            origins: Vec::new(),
-            is_current: false,
-        }));
+        let outdated = Outdated::of(&self.home);
+        let versions = outdated.versions(changes.iter().flat_map(keys_of))?;
+        let mut suspects = Vec::new();
+        for (place, change) in changes.iter().enumerate() {
+            let mut lists =
+                Vec::from_iter(keys_of(change).map(|key| &versions[&key][..]).filter(|it| !it.is_empty()));
+            lists.dedup();
+            suspects.extend(lists.into_iter().map(|outdated| Suspect {
+                place,
+                change,
+                outdated,
+                arrivals: &[],
+                origins: Vec::new(),
+                is_current: false,
+            }));
+        }
+        let arrivals = outdated.versions(suspects.iter().map(|it| Key::of_arrivals(it.change.path())))?;
+        suspects.iter_mut().for_each(|it| it.arrivals = &arrivals[&Key::of_arrivals(it.change.path())]);
         // An ordinary edit keeps what the last syncs have brought, so no older text is read for it.
         for ages in [0..NEWEST, NEWEST..TEXTS] {
             let open = suspects.iter_mut().filter(|it| !it.is_current && it.outdated.len() > ages.start);
@@ -198,18 +266,15 @@ impl WorkingCopy {
                 some.par_iter_mut().try_for_each(|it| self.compare_texts(it, &ages, &kept))?;
             }
         }
-        let with_equal = |Suspect { change, outdated, mut origins, .. }| {
-            if let Some(now) = change.now.as_ref().filter(|_| !outdated.is_empty()) {
-                let hash = if now.hash.is_some() {
-                    now.hash
-                } else {
-                    self.tree.hash(&now.entry.path)?.map(|it| it.1)
-                };
-                origins.extend(hash.filter(|it| outdated.contains(it)));
-            }
-            Ok(origins)
-        };
-        suspects.into_iter().map(with_equal).collect()
+        let mut all = vec![Vec::new(); changes.len()];
+        for Suspect { place, change, outdated, origins, .. } in suspects {
+            let hash = match change.now.as_ref().and_then(|now| now.hash) {
+                None => self.tree.hash(change.path())?.map(|it| it.1),
+                known => known,
+            };
+            all[place].extend(origins.into_iter().chain(hash.filter(|it| outdated.contains(it))));
+        }
+        Ok(all)
     }
 
     fn compare_texts(
@@ -218,16 +283,26 @@ impl WorkingCopy {
         ages: &Range<usize>,
         kept: &FxHashMap<Hash, Content>,
     ) -> Result<()> {
-        if let Change { was: Some(was), now: Some(now) } = suspect.change
-            && let Some(base) = text_in(kept, &was.tracked.hash)
-            && let Some(text) = self.text(now)?
-        {
+        let Change { was, now: Some(now) } = suspect.change else { return Ok(()) };
+        let Some(text) = self.text(now)? else { return Ok(()) };
+        let Some(was) = was else {
+            // If a sync has taken a file from this path, its last version stands for all.
+            let (last, was_taken) = (suspect.outdated[0], suspect.arrivals.first() == Some(&NO_FILE));
+            let is_back =
+                was_taken && text_in(kept, &last).is_some_and(|it| are_alike(&now.entry.path, it, &text));
+            suspect.origins.extend(is_back.then_some(last));
             suspect.is_current = true;
-            for hash in suspect.outdated.iter().take(ages.end).skip(ages.start) {
-                let is_origin = text_in(kept, hash).and_then(|former| is_made_from(former, base, &text));
-                suspect.is_current &= is_origin == Some(false);
-                suspect.origins.extend((is_origin == Some(true)).then_some(hash));
-            }
+            return Ok(());
+        };
+        let Some(base) = text_in(kept, &was.tracked.hash) else { return Ok(()) };
+        suspect.is_current = true;
+        for (age, hash) in suspect.outdated.iter().enumerate().take(ages.end).skip(ages.start) {
+            let mut since = suspect.outdated[..age].iter().chain([&was.tracked.hash]);
+            let of_others = since.all(|it| suspect.arrivals.contains(it));
+            let is_origin =
+                text_in(kept, hash).and_then(|former| is_made_from(former, base, &text, of_others));
+            suspect.is_current &= is_origin == Some(false);
+            suspect.origins.extend((is_origin == Some(true)).then_some(hash));
         }
         Ok(())
     }
@@ -240,15 +315,21 @@ fn text_in<'a>(kept: &'a FxHashMap<Hash, Content>, hash: &Hash) -> Option<&'a [u
 /// A local edit that a sync merges with a newer version.
 struct Merge {
     change: Change,
-    key: Key,
+    keys: Vec<Key>,
     next: Hash,
-    has_markers: bool,
+    offers_a_choice: bool,
+    /// What the merge starts from, if the version on record has a stuck edit.
+    without_stuck: Option<Bytes>,
 }
 
 struct Suspect<'a> {
+    /// Among the changes.
+    place: usize,
     change: &'a Change,
     /// Newest first.
     outdated: &'a [Hash],
+    /// The versions that syncs have brought to its path.
+    arrivals: &'a [Hash],
     /// Those that it is an edit of.
     origins: Vec<Hash>,
     /// Whether it has some of what replaced each version that it was compared with.
@@ -259,6 +340,6 @@ impl Suspect<'_> {
     /// The texts that it takes to compare it with the versions of these ages.
     fn wanted(&self, ages: &Range<usize>) -> Vec<Hash> {
         let some = self.outdated.iter().take(ages.end).skip(ages.start).copied();
-        self.change.was.as_ref().map_or(Vec::new(), |was| some.chain([was.tracked.hash]).collect())
+        some.chain(self.change.was.as_ref().map(|was| was.tracked.hash)).collect()
     }
 }

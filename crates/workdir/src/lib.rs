@@ -58,6 +58,7 @@ mod tree;
 mod uncleaned;
 mod upload;
 mod v1;
+mod volumes;
 mod withheld;
 
 use std::fs::{self, File};
@@ -106,6 +107,7 @@ pub struct WorkingCopy {
     index: Index,
     state: State,
     bases: Bases,
+    seen: masks::Seen,
     git_rules: GitRules,
     lock: File,
     /// Whether `.ogv` cannot be written, so that what a scan learns lasts only for this command.
@@ -115,7 +117,8 @@ pub struct WorkingCopy {
 impl WorkingCopy {
     fn of(home: Home, index: Index, lock: File, git_rules: GitRules) -> Result<Self> {
         let (tree, state, bases) = (Tree::open(&home.root)?, index.state()?, Bases::of(&home));
-        Ok(Self { home, tree, index, state, bases, git_rules, lock, is_read_only: false })
+        let seen = masks::Seen::read(&home)?;
+        Ok(Self { home, tree, index, state, bases, seen, git_rules, lock, is_read_only: false })
     }
 
     /// Whether anything was ever landed from here.
@@ -145,10 +148,12 @@ impl WorkingCopy {
 
     fn commit(&mut self, updates: &Updates, mut state: State) -> Result<()> {
         state.drop_unused();
+        state.deleted.retain(|path, _| updates.get(path).is_none_or(Option::is_none));
         if self.is_read_only && updates.is_empty() {
             self.state = state;
             return Ok(());
         }
+        self.note_volumes(updates)?;
         self.index.commit(updates, &state)?;
         self.state = state;
         self.show_cut();

@@ -82,14 +82,19 @@ pub fn has_writer(_: File) -> Option<bool> {
     Some(false)
 }
 
+/// tmpfs, ramfs and hugetlbfs.
+const IN_MEMORY: [u32; 3] = [0x0102_1994, 0x8584_58F6, 0x9584_58F6];
+
+pub fn is_in_memory(on_disk: impl AsFd) -> bool {
+    rustix::fs::fstatfs(on_disk).is_ok_and(|disk| IN_MEMORY.contains(&(disk.f_type as u32)))
+}
+
 /// Whether a file on this disk can change and keep its times. A disk in memory maps a page writable as soon as it is
 /// read, so a write through that mapping goes unnoticed.
 ///
 /// An overlay does not say what lies beneath it, so that is tried with a file in `scratch`, a directory on it. One that
 /// cannot be tried is not trusted.
 pub fn hides_writes(on_disk: impl AsFd, scratch: Option<&Path>) -> bool {
-    // tmpfs, ramfs and hugetlbfs.
-    const IN_MEMORY: [u32; 3] = [0x0102_1994, 0x8584_58F6, 0x9584_58F6];
     const OVERLAY: u32 = 0x794C_7630;
     match rustix::fs::fstatfs(on_disk).map(|disk| disk.f_type as u32) {
         _ if cfg!(not(target_os = "linux")) => false,

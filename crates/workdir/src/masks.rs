@@ -1,48 +1,234 @@
-//! What a sandbox has mounted over parts of a working copy.
+//! Tells a file that a mount hides from one that is deleted or changed.
+//!
+//! The copy records the [`Volume`] on which it last saw each file. What another volume shows at that path says nothing
+//! about the file, so it does not land unless it is named, and a sync leaves it. See `journal/where-a-file-was-seen.md`.
 
-use std::os::fd::AsFd;
-use std::os::unix::ffi::OsStrExt;
+use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::RepoPath;
-use rustix::fs::{self, Access, AtFlags, CWD, FileType, Stat, StatxAttributes, StatxFlags};
+use ogv_core::{FileId, Hash, RepoPath, Result};
+use rayon::prelude::*;
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 
-use crate::tree::Tree;
+use crate::index::Updates;
+use crate::scan::{Found, Wanted};
+use crate::sealed::{seal, unseal};
+use crate::stage::Candidate;
+use crate::tracked::Tracked;
+use crate::tree::split;
+use crate::volumes::{Place, Volume, Volumes};
+use crate::{Home, Skipped, WorkingCopy, linux};
 
-pub const DEVICE: &str = "a device is in its place, as when a sandbox hides a file";
-pub const HIDDEN: &str =
-    "a mount hides it, as in a sandbox; if you have emptied it yourself, name it in `ogv land`";
-pub const SHUT: &str = "a mount that you may not read is in its place, as in a sandbox";
+const FILE: &str = "volumes";
 
-pub fn is_device(stat: &Stat) -> bool {
-    matches!(FileType::from_raw_mode(stat.st_mode), FileType::CharacterDevice | FileType::BlockDevice)
-}
+const HIDDEN: &str =
+    "a mount hides it, as in a sandbox; to land a file as it is here, name that file in `ogv land`";
+pub const MOUNTED: &str =
+    "a mount hides it or keeps it from being replaced, as in a sandbox; sync outside that";
+const UNMOUNTED: &str = "it was last seen on a mount that is gone; `ogv sync --discard PATH` writes it here, or to land a file as it is here, name that file in `ogv land`";
+const CARRIED: &str = "its directory may have moved, and a mount hides it there; land outside the sandbox, or to delete it, name it";
 
-/// With no name, it asks about `parent` itself.
-pub fn is_mount(parent: impl AsFd, name: &[u8]) -> bool {
-    let found = fs::statx(parent, name, AtFlags::SYMLINK_NOFOLLOW | AtFlags::EMPTY_PATH, StatxFlags::empty());
-    found.is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
-}
+/// Where the files were last seen. The nearest entry at or above a path counts, so a copy with no mounts has none.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Seen(BTreeMap<RepoPath, Volume>);
 
-/// Whether it is a mount that this user may not read.
-pub fn is_shut(parent: impl AsFd, name: &[u8]) -> bool {
-    is_mount(&parent, name) && fs::accessat(parent, name, Access::READ_OK, AtFlags::EACCESS).is_err()
-}
-
-impl Tree {
-    /// Whether such a mount is at `path`, or above it. What it covers looks deleted, as under any other.
-    pub fn is_shut(&self, path: &RepoPath) -> bool {
-        let mut places = path.directories().chain([path.clone()]);
-        places.any(|it| is_shut(CWD, self.locate(&it).as_os_str().as_bytes()))
+impl Seen {
+    pub fn read(home: &Home) -> Result<Self> {
+        Ok(home.read(FILE)?.as_deref().map(unseal).transpose()?.unwrap_or_default())
     }
 
-    /// The mount that a file at `path` is on, or would be on.
-    pub fn mount_of(&self, path: &RepoPath) -> Option<u64> {
-        let look = |path| fs::statx(CWD, path, AtFlags::SYMLINK_NOFOLLOW, StatxFlags::MNT_ID).ok();
-        Some(self.locate(path).ancestors().find_map(|it| look(it.to_owned()))?.stx_mnt_id)
+    fn place(&self, path: &RepoPath) -> Place {
+        let mut top = path.clone();
+        while !self.0.is_empty() && !top.0.is_empty() && !self.0.contains_key(&top) {
+            top = split(&top).0;
+        }
+        self.0.get(&top).map_or_else(Place::default, |&volume| Place { top, volume })
     }
 
-    /// Whether `path` is on another mount than `own`. Where a link leads does not count.
-    pub fn is_elsewhere(&self, path: &RepoPath, own: Option<u64>) -> bool {
-        self.mount_of(path) != own && path.directories().all(|above| self.look(&above) == Ok(None))
+    fn on(&self, path: &RepoPath) -> Volume {
+        self.place(path).volume
+    }
+
+    fn set(&mut self, path: &RepoPath, volume: Volume) {
+        self.0.remove(path);
+        if self.on(path) != volume {
+            self.0.insert(path.clone(), volume);
+        }
+    }
+}
+
+impl WorkingCopy {
+    /// Why a sync must leave the tracked file at `path` alone, if it must. A discard may put it on the copy's own volume.
+    pub(crate) fn hides(&self, volumes: &Volumes, path: &RepoPath, discards: bool) -> Option<&'static str> {
+        match volumes.place(path).volume {
+            volume if volume == self.seen.on(path) => None,
+            Volume::Own => (!discards).then_some(UNMOUNTED),
+            Volume::Mounted { .. } => Some(MOUNTED),
+        }
+    }
+
+    /// Whether a sync must put no file at `path`. A mount in memory that hides no file is still a mask, as
+    /// what is written there does not last.
+    pub(crate) fn is_masked(&self, volumes: &Volumes, path: &RepoPath) -> Result<bool> {
+        let Some(top) = self.unseen_top(volumes, path) else { return Ok(false) };
+        let is_lasting = self.tree.directory(&top, false)?.is_some_and(|it| !linux::is_in_memory(it));
+        Ok(!is_lasting || self.index.has(&top)?)
+    }
+
+    /// The top of the mounted volume that has `path`, unless the files there were seen on it.
+    fn unseen_top(&self, volumes: &Volumes, path: &RepoPath) -> Option<RepoPath> {
+        let Place { top, volume } = volumes.place(path);
+        (volume != Volume::Own && volume != self.seen.on(path)).then_some(top)
+    }
+
+    /// Takes out of `found` all that only a mount makes differ, but for the files that are `named`.
+    pub(crate) fn pass_over_masks(&self, found: &mut Found, named: &[RepoPath]) -> Result<()> {
+        let volumes = Volumes::of(&self.tree);
+        let (carried, is_named) = (self.carried_masks(&volumes, found)?, FxHashSet::from_iter(named));
+        let names = FxHashSet::from_iter(carried.iter().map(|it| split(it).1));
+        let mask_of = |path: &RepoPath| match (volumes.place(path), self.seen.place(path)) {
+            (now, seen) if now.volume == seen.volume => None,
+            (Place { volume: Volume::Own, .. }, seen) => Some((seen.top, UNMOUNTED)),
+            (now, _) => Some((now.top, HIDDEN)),
+        };
+        let new = found.new.par_iter().chain(&found.secrets).map(|it| &it.0);
+        let new: Vec<_> = new.filter_map(|path| Some((path, self.unseen_top(&volumes, path)?))).collect();
+        let mut tops = BTreeSet::new();
+        for top in BTreeSet::from_iter(new.iter().map(|it| &it.1)) {
+            tops.extend((carried.contains(top) || self.index.has(top)?).then_some(top.clone()));
+        }
+        let new = new.into_par_iter().filter(|it| tops.contains(&it.1));
+        let missing = found.missing.par_iter().map(|(path, _)| {
+            (path, mask_of(path).or_else(|| Some((self.left_behind(path, &names)?, CARRIED))))
+        });
+        let masked: FxHashMap<RepoPath, (RepoPath, &str)> = missing
+            .chain(found.modified.par_iter().map(|it| (&it.0, mask_of(&it.0))))
+            .chain(new.map(|(path, top)| (path, Some((top, HIDDEN)))))
+            .filter_map(|(path, mask)| Some((path.clone(), mask.filter(|_| !is_named.contains(path))?)))
+            .collect();
+        if masked.is_empty() {
+            return Ok(());
+        }
+        let missing = found.missing.extract_if(.., |it| masked.contains_key(&it.0));
+        let modified = found.modified.extract_if(.., |it| masked.contains_key(&it.0));
+        found.masked = missing.chain(modified.map(|it| (it.0, it.1))).collect();
+        found.new.retain(|it| !masked.contains_key(&it.0));
+        found.secrets.retain(|it| !masked.contains_key(&it.0));
+        // Whoever has named a directory in a mask is told of that one.
+        let told = masked.iter().map(|(path, (top, reason))| {
+            (named.iter().find(|it| it.is_within(top) && path.is_within(it)).unwrap_or(top), *reason)
+        });
+        let told = BTreeMap::from_iter(told).into_iter();
+        found
+            .skipped
+            .extend(told.map(|(path, reason)| Skipped { path: path.clone(), reason: reason.into() }));
+        found.skipped.sort_by(|a, b| a.path.cmp(&b.path));
+        Ok(())
+    }
+
+    /// The untracked mounts that a plain `mv` of a directory may have taken along. No mount can be renamed itself, so
+    /// they have the names of what is missing.
+    fn carried_masks(&self, volumes: &Volumes, found: &Found) -> Result<BTreeSet<RepoPath>> {
+        let names = FxHashSet::from_iter(found.missing.iter().flat_map(|it| it.0.0.split(|&it| it == b'/')));
+        let files = found.new.iter().chain(&found.secrets).map(|it| &it.0).chain(&found.ignored);
+        let others =
+            found.new_directories.iter().map(|it| &it.0).chain(found.skipped.iter().map(|it| &it.path));
+        let alike = Vec::from_iter(files.chain(others).filter(|it| names.contains(split(it).1)));
+        let mounts: Vec<_> = alike.into_par_iter().filter(|it| volumes.place(it).top == **it).collect();
+        let mut carried = BTreeSet::new();
+        for top in mounts.into_iter().filter(|it| !split(it).0.0.is_empty()) {
+            carried.extend((!self.index.has(top)?).then(|| top.clone()));
+        }
+        Ok(carried)
+    }
+
+    /// The missing file, or the directory above it, that has one of these `names` in a directory that is gone.
+    fn left_behind(&self, path: &RepoPath, names: &FxHashSet<&[u8]>) -> Option<RepoPath> {
+        let mut parts = path.directories().chain([path.clone()]).filter(|it| names.contains(split(it).1));
+        parts.find(|it| matches!(self.tree.directory(&split(it).0, false), Ok(None)))
+    }
+
+    /// Call it before a sync judges these files. One that is on another volume than before may be there in a copy.
+    pub(crate) fn look_at_volumes(&mut self, candidates: &BTreeMap<FileId, Candidate>) -> Result<()> {
+        let volumes = Volumes::of(&self.tree);
+        let is_unseen = |path: &RepoPath| volumes.place(path).volume != self.seen.on(path);
+        let has_unseen = |(_, it): (_, &Candidate)| {
+            it.here.iter().map(|here| &here.1).chain(it.entry.iter().map(|it| &it.path)).any(is_unseen)
+        };
+        if candidates.par_iter().any(has_unseen) { self.scan(&Wanted::default()).map(drop) } else { Ok(()) }
+    }
+
+    /// Learns from a scan of everything. A volume that has one of the files just as it is on record is no mask, but a
+    /// copy of the directory. So all files that it has count as seen there.
+    pub(crate) fn adopt_volumes(&mut self, found: &Found) -> Result<()> {
+        let (volumes, mut seen) = (Volumes::of(&self.tree), self.seen.clone());
+        let differing = found.missing.iter().map(|it| &it.0).chain(found.modified.iter().map(|it| &it.0));
+        let differing = FxHashSet::from_iter(differing);
+        let mut tops: BTreeSet<_> = differing.par_iter().map(|path| volumes.place(path).top).collect();
+        tops.extend(found.mounts.iter().chain(self.seen.0.keys()).cloned().chain([RepoPath::default()]));
+        let absent = found.missing.iter().map(|it| &it.0).chain(found.skipped.iter().map(|it| &it.path));
+        let absent = std::cell::LazyCell::new(|| FxHashSet::from_iter(absent));
+        for top in tops {
+            let volume = volumes.place(&top).volume;
+            if volume == seen.on(&top) {
+                continue;
+            }
+            let files = self.index.within(&top)?;
+            let is_here = |path: &RepoPath| {
+                path.directories().chain([path.clone()]).all(|it| !absent.contains(&it))
+                    && volumes.place(path).volume == volume
+            };
+            // A mask may well have an empty file.
+            let is_proof = |(path, tracked): (&RepoPath, &Tracked)| {
+                (tracked.hash != Hash::of(b"") || *path == top)
+                    && !differing.contains(path)
+                    && seen.on(path) != volume
+                    && is_here(path)
+            };
+            if files.is_empty() {
+                seen.0.remove(&top);
+            } else if files.iter().any(is_proof) {
+                let now =
+                    Vec::from_iter(files.keys().map(|it| if is_here(it) { volume } else { seen.on(it) }));
+                seen.set(&top, volume);
+                files.keys().zip(now).for_each(|(path, volume)| seen.set(path, volume));
+            }
+        }
+        self.keep_seen(seen)
+    }
+
+    /// Call it before the index gets `updates`. A file that is only moved or given another id need not be in sight, and
+    /// then stays on the volume that had it.
+    pub(crate) fn note_volumes(&mut self, updates: &Updates) -> Result<()> {
+        let volumes = Volumes::of(&self.tree);
+        let written = updates.par_iter().filter_map(|(path, tracked)| Some((path, tracked.as_ref()?)));
+        let written: Vec<_> = written.map(|(path, tracked)| (path, tracked, volumes.place(path))).collect();
+        if self.seen.0.is_empty() && written.iter().all(|it| it.2.volume == Volume::Own) {
+            return Ok(());
+        }
+        let before = self.index.get(updates.keys().cloned())?;
+        let origins = FxHashMap::from_iter(before.iter().map(|(path, tracked)| (tracked.file, path)));
+        let (mut seen, mut unseen) = (self.seen.clone(), Vec::new());
+        for (path, tracked, Place { top, volume }) in written {
+            let origin = origins.get(&tracked.file).copied().or(before.contains_key(path).then_some(path));
+            match origin.map(|it| self.seen.on(it)).filter(|it| *it != volume) {
+                Some(former) if self.tree.hash(path)?.is_none_or(|it| it.1 != tracked.hash) => {
+                    unseen.push((path, former));
+                }
+                _ if seen.on(path) == volume => {}
+                _ if volume != Volume::Own && !self.index.has(&top)? => seen.set(&top, volume),
+                _ => seen.set(path, volume),
+            }
+        }
+        unseen.into_iter().for_each(|(path, former)| seen.set(path, former));
+        self.keep_seen(seen)
+    }
+
+    fn keep_seen(&mut self, seen: Seen) -> Result<()> {
+        if seen != self.seen && !self.is_read_only {
+            self.home.write(FILE, &seal(&seen))?;
+        }
+        self.seen = seen;
+        Ok(())
     }
 }

@@ -7,13 +7,14 @@ use rayon::prelude::*;
 
 use crate::WorkingCopy;
 use crate::apply::IN_THE_WAY;
-use crate::stage::{Candidate, GONE_HERE, Verdict};
+use crate::masks::MOUNTED;
+use crate::stage::{Candidate, Verdict};
 use crate::step::Step;
 use crate::tree::split;
+use crate::volumes::Volumes;
 
 const HAS_WRITER: &str =
     "a program has it open for writing, and would go on writing to the old file; close it first";
-const MOUNTED: &str = "a mount hides it or keeps it from being replaced, as in a sandbox; sync outside that";
 
 /// The files that must be gone before each step, by its place among the verdicts.
 pub struct Obstacles(Vec<(usize, Vec<RepoPath>)>);
@@ -23,21 +24,10 @@ impl WorkingCopy {
     pub(crate) fn obstacles(&self, verdicts: &mut [(Candidate, Verdict)]) -> Result<Obstacles> {
         let arriving = verdicts.iter().filter_map(|(_, verdict)| Some(verdict.step()?.arriving()?.clone()));
         let tracked = self.index.get(arriving)?;
-        let own_mount = self.tree.mount_of(&".ogv".into());
+        let (volumes, own_mount) = (Volumes::of(&self.tree), self.tree.mount_of(&".ogv".into()));
         let look = |(at, (candidate, verdict)): (usize, &mut (Candidate, Verdict))| {
-            // A file that a mount hides looks deleted, and so may have no step.
-            let forgets = matches!(verdict, Verdict::Record { tracked: None, .. } | Verdict::Step(_))
-                || matches!(verdict, Verdict::Leave(reason) if reason == GONE_HERE);
-            let place = candidate.here.iter().filter(|_| forgets).map(|here| &here.1);
-            let arriving = verdict.step().and_then(Step::arriving);
-            if place.chain(arriving).any(|path| self.tree.is_elsewhere(path, own_mount))
-                && verdict
-                    .step()
-                    .filter(|step| step.old.is_some() || candidate.here.is_none())
-                    .and_then(|step| self.mounted_place(step, own_mount))
-                    .is_none()
-            {
-                *verdict = Verdict::Leave(MOUNTED.into());
+            if let Some(reason) = self.kept_by_a_mount(&volumes, own_mount, candidate, verdict)? {
+                *verdict = Verdict::Leave(reason.into());
             }
             let Some(step) = verdict.step() else { return Ok(None) };
             if step.old.as_ref().map_or(Ok(false), |old| self.tree.has_writer(&old.path))? {
@@ -51,6 +41,27 @@ impl WorkingCopy {
         };
         let found = verdicts.par_iter_mut().enumerate().map(look).filter_map(Result::transpose);
         found.collect::<Result<_>>().map(Obstacles)
+    }
+
+    /// Why a mount keeps the verdict from being carried out, if one does. `own` is the mount of `.ogv`.
+    fn kept_by_a_mount(
+        &self,
+        volumes: &Volumes,
+        own: Option<u64>,
+        candidate: &Candidate,
+        verdict: &Verdict,
+    ) -> Result<Option<&'static str>> {
+        if let Some((was, place)) = &candidate.here
+            && !matches!(verdict, Verdict::Record { tracked: Some(new), .. } if new.hash == was.hash)
+            && let Some(reason) = self.hides(volumes, place, candidate.discard)
+        {
+            return Ok(Some(reason));
+        }
+        let Some(step) = verdict.step() else { return Ok(None) };
+        let is_masked = step.arriving().map_or(Ok(false), |path| self.is_masked(volumes, path))?;
+        let is_out_of_reach = step.paths().any(|path| self.tree.is_elsewhere(path, own))
+            && self.mounted_place(step, own).is_none();
+        Ok((is_masked || is_out_of_reach).then_some(MOUNTED))
     }
 
     fn in_the_way(&self, step: &Step, path: &RepoPath) -> Result<Vec<RepoPath>> {

@@ -13,7 +13,7 @@ use std::path::PathBuf;
 
 use gix::bstr::ByteSlice;
 use ogv_core::{FileId, Hash, RepoPath, Result, codec, split_lines};
-use ogv_edit::{Change, diff_lines, is_worded};
+use ogv_edit::{Change, Sketch, diff_lines, is_worded, pair_moves};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Home;
@@ -25,6 +25,8 @@ const SHARDS: u8 = 16;
 const VERSIONS: usize = 32;
 /// Of the newest so many the text is kept too, so that they are known again after an edit.
 pub const TEXTS: usize = 16;
+/// So many lines may well be written alike by two people.
+const TYPED_TWICE: usize = 4;
 /// A shard of fewer records is never trimmed.
 const FEW: usize = 1024;
 
@@ -40,9 +42,14 @@ impl Key {
         Self::of(&codec::encode(&file))
     }
 
-    /// For a file that a sync has removed from there.
+    /// An editor knows a file by its path, whatever id that has by now.
     pub fn of_path(path: &RepoPath) -> Self {
         Self::of(&path.0)
+    }
+
+    /// For the versions that syncs have brought there, as against those that were landed from here.
+    pub fn of_arrivals(path: &RepoPath) -> Self {
+        Self::of(&[b"/", &path.0[..]].concat())
     }
 
     fn of(bytes: &[u8]) -> Self {
@@ -147,31 +154,49 @@ fn newest(mut records: Vec<Record>, most: usize) -> Vec<Record> {
 /// where the two differ. Line ends do not count.
 ///
 /// It is of `former` if it still has that one's lines at all those places. An edit may also have hit some of them.
-/// Then it must have none as `base` has it, and be nearer to `former`. It never is if it has the new lines of such a
-/// place, wherever they stand: they may have been moved, or a diff may put them elsewhere.
-pub fn is_made_from(former: &[u8], base: &[u8], text: &[u8]) -> Option<bool> {
+/// Then it must have none as `base` has it, and be nearer to `former`. It has a place as `base` does if it has the new
+/// lines, wherever they stand: they may have been moved, or a diff may put them elsewhere.
+///
+/// If all those places are `of_others`, the user may have typed a few of them too, such as an import. So it is also of
+/// `former` if it takes back at least as much as it has.
+pub fn is_made_from(former: &[u8], base: &[u8], text: &[u8], of_others: bool) -> Option<bool> {
     let [former, base, text] = [former, base, text].map(|it| it.replace("\r\n", "\n"));
     let changed = |from: &[u8]| {
         let changes = diff_lines(from, &text);
         let size: usize = changes.iter().map(|it| it.before.len() + it.after.len()).sum();
         (Vec::from_iter(changes.into_iter().map(|it| it.before)), size)
     };
-    let (brought, lines) = (diff_lines(&former, &base), Vec::from_iter(split_lines(&base)));
-    let [old, own] = [&former, &text].map(|it| FxHashSet::from_iter(split_lines(it).map(<[u8]>::trim_ascii)));
-    let is_kept = |place: &Change| {
-        let lines = lines[place.after.clone()].iter().map(|it| it.trim_ascii());
-        let mut new = lines.filter(|it| is_worded(it) && !old.contains(it)).peekable();
-        new.peek().is_some() && new.all(|it| own.contains(it))
-    };
-    if brought.iter().any(is_kept) {
+    let lines = [&former, &base, &text].map(|it| Vec::from_iter(split_lines(it).map(<[u8]>::trim_ascii)));
+    let [old, new, own] = lines.each_ref().map(|it| FxHashSet::from_iter(it.iter().copied()));
+    let added =
+        |it: &Change| lines[1][it.after.clone()].iter().filter(|it| is_worded(it) && !old.contains(*it));
+    let removed =
+        |it: &Change| lines[0][it.before.clone()].iter().any(|it| is_worded(it) && !new.contains(it));
+    let is_kept = |place: &Change| added(place).next().is_some() && added(place).all(|it| own.contains(it));
+    let brought = diff_lines(&former, &base);
+    if brought.iter().filter(|it| is_kept(it)).count() > if of_others { brought.len() / 2 } else { 0 } {
         return Some(false);
     }
     let ((in_former, from_former), (in_base, from_base)) = (changed(&former), changed(&base));
-    match brought.iter().filter(|it| !touches(&in_former, &it.before)).count() {
-        taken_back @ 1.. if taken_back == brought.len() => Some(true),
-        _ if brought.iter().any(|it| !touches(&in_base, &it.after)) => Some(false),
-        taken_back => (taken_back > 0 && from_former < from_base).then_some(true),
+    let mut taken_back =
+        Vec::from_iter(brought.iter().filter(|it| !is_kept(it) && !touches(&in_former, &it.before)));
+    let had = Vec::from_iter(brought.iter().filter(|it| is_kept(it) || !touches(&in_base, &it.after)));
+    if !taken_back.is_empty() && taken_back.len() == brought.len() {
+        return Some(true);
     }
+    if had.is_empty() {
+        return (!taken_back.is_empty() && from_former < from_base).then_some(true);
+    }
+    // Lines that were only moved may be moved on, or removed.
+    taken_back.retain(|it| removed(it) || added(it).next().is_some());
+    let size =
+        |places: &[&Change]| places.iter().map(|it| it.before.len().max(it.after.len())).sum::<usize>();
+    Some(of_others && had.len() <= taken_back.len() && size(&had) <= size(&taken_back).max(TYPED_TWICE))
+}
+
+/// Whether two texts are as alike as the ends of a move.
+pub fn are_alike(path: &RepoPath, one: &[u8], other: &[u8]) -> bool {
+    !pair_moves(&[Sketch::new(path, one)], &[Sketch::new(path, other)], &[]).is_empty()
 }
 
 /// What an older version is once a merge has carried it along: `next`, but as `former` wherever only that differs from
@@ -222,8 +247,9 @@ fn touches(changed: &[Range<usize>], lines: &Range<usize>) -> bool {
 
 #[test]
 fn an_edit_of_the_old_text_is_told_from_one_of_the_new() {
-    let is_old =
-        |text: &str| is_made_from(b"a\nb\nc\nd\n", b"a\nB\nc\nd\nfix\n", text.as_bytes()) == Some(true);
+    let is_old = |text: &str| {
+        is_made_from(b"a\nb\nc\nd\n", b"a\nB\nc\nd\nfix\n", text.as_bytes(), false) == Some(true)
+    };
     assert!(is_old("A\nb\nc\nd\n"));
     assert!(is_old("A\r\nb\r\nc\r\nd\r\n"));
     assert!(is_old("a\nb\nc\nd\nmine\n"));
@@ -232,6 +258,19 @@ fn an_edit_of_the_old_text_is_told_from_one_of_the_new() {
     assert!(!is_old("fix\na\nb\nc\nd\n"));
     assert!(!is_old("a\nb\nc\nd\nfix\n"));
     assert!(!is_old("a\nbetter\nc\nd\nbetter fix\n"));
+}
+
+#[test]
+fn a_few_lines_that_both_have_typed_do_not_clear_an_old_text() {
+    let is_old = |base: &str, text: &str| {
+        is_made_from(b"a\nb\nc\nd\n", base.as_bytes(), text.as_bytes(), true) == Some(true)
+    };
+    assert!(is_old("use x\nuse y\na\nb\nfix\nc\nd\n", "use x\nuse y\na\nb\nc\nd\nmine\n"));
+    assert!(is_old("use x\na\nb\nd\n", "use x\na\nb\nc\nd\nmine\n"));
+    assert!(!is_old("use x\na\nb\nfix\nc\nd\nmore\n", "use x\na\nb\nc\nd\nmore\n"));
+    assert!(!is_old("use x\na\nb\nfix\nc\nd\n", "use x\na\nb\nc\nd\nfix\n"));
+    assert!(!is_old("use x\na\nb\nfix\nc\nd\n", "use x\na\nb\nbetter\nc\nd\n"));
+    assert!(!is_old("b\nc\nd\na\n", "b\nc\nd\n"));
 }
 
 #[test]

@@ -13,11 +13,11 @@ use crate::Skipped;
 use crate::ignores::{Ignores, InGit};
 use crate::index::{Directory, Index, Pointer, Untracked};
 use crate::loose_ends::{Why, Withheld};
-use crate::masks;
 use crate::own_git::OwnGit;
 use crate::stamp::{DiskTime, Stamp};
 use crate::tracked::Tracked;
 use crate::tree::{self, Listed, Local, failed, join};
+use crate::volumes;
 
 /// The first four lists are sorted by path.
 #[derive(Default)]
@@ -34,6 +34,10 @@ pub struct Found {
     pub vanished: Vec<(u64, DiskTime)>,
     /// Untracked directories that no rule hides, with their inodes.
     pub new_directories: Vec<(RepoPath, u64)>,
+    /// Tracked directories that are mounts, unless their records are up to date.
+    pub mounts: Vec<RepoPath>,
+    /// Tracked files that were missing or modified only because of a mount.
+    pub masked: Vec<(RepoPath, Tracked)>,
     /// Records with newer stamps, which would spare the next scan some reading.
     pub refreshed: Vec<(RepoPath, Vec<u8>)>,
 }
@@ -163,12 +167,8 @@ impl<'a> Scan<'a> {
                 .as_ref()
                 .is_none_or(|names| find(names, name).is_some_and(|it| it.is_directory == is_directory))
         };
-        let has_any = || {
-            stored.files.iter().any(|it| listed(it.0, false))
-                || stored.directories.iter().any(|it| listed(it.0, true))
-        };
-        if stored.is_tracked() && !has_any() && self.is_hidden(handle, b"", path) {
-            return self.skip(path.clone(), masks::HIDDEN);
+        if listing.is_some() && stored.is_tracked() && volumes::is_mount(handle, b"") {
+            self.found.lock().mounts.push(path.clone());
         }
         let mut record = stored;
         let mut renewed = false;
@@ -203,8 +203,8 @@ impl<'a> Scan<'a> {
         record.directories.par_iter().filter(|it| self.wants(path, it.0)).try_for_each(|&(name, at)| {
             let inner = here.enter(name);
             let handle = match tree::open_directory(handle, name) {
-                Err(_) if masks::is_shut(handle, name) => {
-                    return self.skip(inner.directory.clone(), masks::SHUT);
+                Err(_) if volumes::is_shut(handle, name) => {
+                    return self.skip(inner.directory.clone(), volumes::SHUT);
                 }
                 opened => opened.map_err(failed("open", &inner.directory))?,
             };
@@ -241,8 +241,8 @@ impl<'a> Scan<'a> {
         let path = || join(&here.directory, name);
         let stat = handle.map(|handle| tree::stat(handle, name)).transpose();
         let stat = stat.map_err(|cause| failed("read", path())(cause))?.flatten();
-        if stat.as_ref().is_some_and(masks::is_device) {
-            return self.skip(path(), masks::DEVICE).map(|()| false);
+        if stat.as_ref().is_some_and(volumes::is_device) {
+            return self.skip(path(), volumes::DEVICE).map(|()| false);
         }
         let Some((handle, local)) = handle.zip(stat.as_ref().and_then(Local::of)) else {
             self.found.lock().missing.push((path(), *tracked));
@@ -256,23 +256,17 @@ impl<'a> Scan<'a> {
         // Further writes through a mapping need not change its times.
         let stamp = stamp.filter(|_| !hides_writes && !tree::has_writer(handle, name));
         let hash = match tree::reader(handle, name, local.mode).and_then(tree::hash) {
-            Err(_) if masks::is_shut(handle, name) => return self.skip(path(), masks::SHUT).map(|()| false),
+            Err(_) if volumes::is_shut(handle, name) => {
+                return self.skip(path(), volumes::SHUT).map(|()| false);
+            }
             read => read.map_err(failed("read", path()))?,
         };
         if (hash, local.mode) != (tracked.hash, tracked.mode) {
-            if local.stamp.size == 0 && self.is_hidden(handle, name, &path()) {
-                return self.skip(path(), masks::HIDDEN).map(|()| false);
-            }
             self.found.lock().modified.push((path(), *tracked, local, hash));
             return Ok(false);
         }
         tracked.stamp = stamp;
         Ok(tracked.stamp.is_some())
-    }
-
-    /// Whether `path`, which has nothing left of what is tracked, may only be covered.
-    fn is_hidden(&self, parent: &OwnedFd, name: &[u8], path: &RepoPath) -> bool {
-        !path.0.is_empty() && !self.wanted.names(path) && masks::is_mount(parent, name)
     }
 
     fn skip(&self, path: RepoPath, reason: &str) -> Result<()> {
@@ -312,8 +306,8 @@ impl<'a> Scan<'a> {
         if is_uncommitted && here.ignores(&path, is_directory)? {
             return skip(path, IGNORED);
         }
-        if masks::is_shut(handle, name) {
-            return skip(path, masks::SHUT);
+        if volumes::is_shut(handle, name) {
+            return skip(path, volumes::SHUT);
         }
         if is_directory {
             let inner = tree::open_directory(handle, name).map_err(failed("open", &path))?;

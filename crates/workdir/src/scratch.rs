@@ -22,7 +22,7 @@ use rustix::io::Errno;
 use crate::checkout::{excuse, write_blob};
 use crate::stamp::{DiskTime, Stamp};
 use crate::tree::{self, Local, Tree, failed, join, split};
-use crate::{blocking, linux, masks};
+use crate::{blocking, linux, volumes};
 
 type Files = BTreeMap<RepoPath, (FileId, Mode)>;
 
@@ -165,7 +165,7 @@ fn swept(root: &Path, stamps: &BTreeMap<RepoPath, Written>) -> io::Result<BTreeM
     let (mut next, mut outcome) = (0, Ok(()));
     while let Some((directory, above)) = directories.get(next).cloned() {
         let mut sweep = || {
-            if masks::is_mount(CWD, directory.as_os_str().as_bytes()) {
+            if volumes::is_mount(CWD, directory.as_os_str().as_bytes()) {
                 return Err(Errno::BUSY.into());
             }
             // Some tools leave directories that cannot be written.

@@ -25,7 +25,7 @@ const CLASH: &str = "your changes clash with newer ones; `ogv sync --merge` merg
 const GENERATED: &str = "it is a generated file, and there is a newer one; `ogv sync --merge` takes that, and you then generate it again";
 const EQUAL: &str = "a change of yours equals a newer one; `ogv sync --merge` counts the two as one, and a land records the conflict";
 const GONE_THERE: &str = "you changed it, and it is gone from the tree; land it to record the conflict";
-pub const GONE_HERE: &str =
+const GONE_HERE: &str =
     "you deleted or moved it, and others changed it; land that, or sync with --discard or --merge";
 const ALREADY_THERE: &str = "you have changed it to what that cut has, and going back would lose your change";
 const PARTLY_THERE: &str =

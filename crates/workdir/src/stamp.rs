@@ -60,6 +60,11 @@ impl Stamp {
         time.0.saturating_sub(self.changed)
     }
 
+    /// When the file was last written, by its own account, in milliseconds.
+    pub fn written_ms(self) -> u64 {
+        (self.modified / 1_000_000).max(0) as u64
+    }
+
     /// This stamp, if it vouches for bytes read after `time`. One from the same tick does not: the file
     /// could be written again without changing it.
     pub fn settled(self, time: DiskTime) -> Option<Self> {

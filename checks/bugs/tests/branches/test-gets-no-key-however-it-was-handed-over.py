@@ -27,7 +27,8 @@ with open(beside) as file:
     said["redirected"] = tested("/dev/stdin", f"cat {beside}", env=tools, stdin=file)
 
 variables = {"PLAIN": text, "CODED": base64.encodebytes(text.encode()).decode(), "OTHER": "stays"}
-said["variable"] = tested("/dev/stdin", 'echo "$PLAIN $OTHER"; echo "$CODED" | base64 -d', env=variables, input=text)
+named = (f"--allow-env={it}" for it in variables)
+said["variable"] = tested("/dev/stdin", 'echo "$PLAIN $OTHER"; echo "$CODED" | base64 -d', *named, env=variables, input=text)
 "stays" in said["variable"] or verdict(False, "it lacks the other variables")
 
 for name in "lower", "upper", "merged":

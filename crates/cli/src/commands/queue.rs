@@ -72,7 +72,12 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         fail!(Malformed, "two tests have one name"; "name each otherwise, or join their commands with `&&`");
     }
     let client = cx.connect().await?;
-    let tester = args.test.tester(args.jobs.into(), &client.signer().key, cx)?;
+    let tester = args.test.tester(
+        args.jobs.into(),
+        &Vec::from_iter(scripts.values().map(String::as_str)),
+        client.own_key(),
+        cx,
+    )?;
     let scopes = if args.paths.is_empty() { vec![Default::default()] } else { cx.paths(&args.paths)? };
     let (mut queue, mut news) = (Queue::new(&client, scopes, &args.test.test), News::default());
     (queue.jobs, queue.prefix) = (args.jobs.into(), args.prefix.unwrap_or_default());

@@ -24,7 +24,7 @@ pub struct Args {
 
 pub async fn run(Args { name, test }: Args, cx: &Context) -> Result<()> {
     let (name, client) = (super::branch::named(name, cx)?, cx.connect().await?);
-    let (tested, mut tester) = (client.acknowledged().await?, test.tester(1, &client.signer().key, cx)?);
+    let (tested, mut tester) = (client.acknowledged().await?, test.tester(1, &[], client.own_key(), cx)?);
     let base = Snapshot::at(&client, tested.clone()).on_branch(&name)?;
     base.branch_at().await?.require_clean("tested").await?;
     tester.echoes = true;

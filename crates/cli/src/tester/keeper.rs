@@ -9,12 +9,13 @@ use std::os::fd::AsFd;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 
-use rustix::process::{self, DumpableBehavior, Pid, Resource, Rlimit, Signal, WaitOptions};
+use rustix::process::{self, DumpableBehavior, Pid, Resource, Rlimit, WaitOptions};
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncReadExt;
 use tokio::net::UnixStream;
 use tokio::signal::unix::{SignalKind, signal};
 
+use super::orphans;
 use super::reach::Reach;
 
 /// A keeper's first argument.
@@ -53,14 +54,14 @@ pub fn run() -> io::Result<()> {
     }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let report = runtime.block_on(watch(&order, socket.try_clone()?));
-    kill_descendants()?;
+    orphans::kill(|_| true)?;
     report.unwrap_or_else(|cause| Some(Report::Broken(cause.to_string()))).map_or(Ok(()), say)
 }
 
 /// `None` if it was stopped before the command ended.
 async fn watch(order: &Order, socket: std::os::unix::net::UnixStream) -> io::Result<Option<Report>> {
     process::set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
-    process::set_child_subreaper(Some(process::getpid()))?;
+    orphans::adopt()?;
     let limit = Rlimit { current: order.open_files, ..process::getrlimit(Resource::Nofile) };
     process::setrlimit(Resource::Nofile, limit)?;
     socket.set_nonblocking(true)?;
@@ -84,27 +85,6 @@ async fn watch(order: &Order, socket: std::os::unix::net::UnixStream) -> io::Res
             if pid == leader {
                 return Ok(Some(Report::Ended(status.as_raw())));
             }
-        }
-    }
-}
-
-/// The children of each that dies become this process's own. One that `sudo` has given to another user is left.
-fn kill_descendants() -> io::Result<()> {
-    let own = process::getpid().as_raw_nonzero().to_string();
-    let child = |entry: io::Result<std::fs::DirEntry>| {
-        let entry = entry.ok()?;
-        let pid = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
-        let stat = std::fs::read(entry.path().join("stat")).ok()?;
-        (String::from_utf8_lossy(&stat).rsplit_once(") ")?.1.split(' ').nth(1)? == own).then_some(pid)
-    };
-    loop {
-        let children = std::fs::read_dir("/proc")?.filter_map(child);
-        let killed = Vec::from_iter(children.filter(|&pid| process::kill_process(pid, Signal::KILL).is_ok()));
-        if killed.is_empty() {
-            return Ok(());
-        }
-        for pid in killed {
-            rustix::io::retry_on_intr(|| process::waitpid(Some(pid), WaitOptions::empty()))?;
         }
     }
 }

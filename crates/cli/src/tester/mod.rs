@@ -1,21 +1,26 @@
 //! Runs a test's command on a tree, for `ogv test`, `ogv queue` and `ogv bisect`.
 
+mod builds;
 pub mod keeper;
 mod key_files;
+mod orphans;
 mod reach;
 mod surroundings;
+mod variables;
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::ffi::{OsStr, OsString};
 use std::io::{self, PipeWriter, Write};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{ChildStdin, ExitStatus, Stdio};
 use std::time::Duration;
 
+use ogv_client::secrets::{OwnKey, refuse_our_own};
 use ogv_client::{QueueJob, TreeToTest};
-use ogv_core::{Code, Result, SecretKey, fail};
+use ogv_core::{Code, Result, fail};
 use ogv_workdir::Scratch;
 use rustix::process::{self, DumpableBehavior, Pid, Resource, Rlimit, Signal};
 use tempfile::TempDir;
@@ -26,7 +31,9 @@ use tokio::process::{Child, Command};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
+use self::builds::Slot;
 use self::keeper::{Order, Report};
+use self::orphans::Process;
 use self::surroundings::{AllowArgs, Surroundings};
 use crate::context::Context;
 use crate::output;
@@ -34,8 +41,13 @@ use crate::output;
 const SHELL: &str = "/bin/sh";
 /// So much of the end of a failed test's output is recorded.
 const TAIL_BYTES: usize = 2000;
+/// No key file is longer.
+const KEY_BYTES: usize = 512;
+const HAS_A_KEY: &str = "(The output is left out, as it has a private key of ogv's.)";
 /// How long output is still read once the command has ended. Something that could not be killed may hold the pipe open.
 const DRAINING: Duration = Duration::from_secs(1);
+/// How long a keeper may take to end what the test has left. That may keep stopping it.
+const TIDYING: Duration = Duration::from_secs(10);
 /// Follows the output of a failed test that speaks of a denial.
 const DENIED: &str = "(A test may use only some paths. `--allow-read` and `--allow-write` give it more.)";
 
@@ -52,10 +64,11 @@ pub struct TestArgs {
 
 impl TestArgs {
     /// What it finds will be signed, so its tests can read none of the keys that this command knows of.
-    pub fn tester(&self, jobs: usize, signer: &SecretKey, cx: &Context) -> Result<Tester<'_>> {
-        let program = match self.run.command.first() {
-            Some(program) => check_name(&self.test).map(|()| program.as_os_str())?,
-            None => SHELL.as_ref(),
+    /// `scripts` are those that it will be asked to run in place of the command.
+    pub fn tester(&self, jobs: usize, scripts: &[&str], signer: OwnKey, cx: &Context) -> Result<Tester<'_>> {
+        let programs = match self.run.command.first() {
+            Some(program) => check_name(&self.test).map(|()| vec![program.into()])?,
+            None => scripts.iter().flat_map(|it| programs_in(it)).collect(),
         };
         let copy = cx.home().ok().flatten().and_then(|home| home.settings.key.clone());
         let (own, inherited) = (ogv_client::Home::locate()?.key_path(), std::env::var_os("OGV_KEY"));
@@ -64,9 +77,15 @@ impl TestArgs {
             keys.into_iter().flatten().map(std::path::absolute).collect::<io::Result<_>>()?;
         // A name such as `/dev/stdin` leads elsewhere in another process.
         keys.extend(Vec::from_iter(keys.iter().flat_map(|path| path.canonicalize())));
-        let surroundings = Surroundings::new(&self.allowed, program, keys, signer)?;
+        let surroundings = Surroundings::new(&self.allowed, &programs, keys, signer)?;
         Tester::new(&self.run, jobs, Some(surroundings))
     }
+}
+
+/// The words of a shell's command that are the paths of programs.
+fn programs_in(script: &str) -> Vec<PathBuf> {
+    let words = script.split([';', '&', '|', '(', ')', '\n']).flat_map(shlex::Shlex::new).map(PathBuf::from);
+    words.filter(|it| it.is_file() && rustix::fs::access(it, rustix::fs::Access::EXEC_OK).is_ok()).collect()
 }
 
 pub fn check_name(test: &str) -> Result<()> {
@@ -110,7 +129,10 @@ pub struct Tester<'a> {
     args: &'a RunArgs,
     /// The command's output goes to standard error as it comes.
     pub echoes: bool,
-    scratches: Vec<Mutex<Scratch>>,
+    /// Each job's copy of the tree, and where that is built.
+    scratches: Vec<Mutex<(Scratch, Vec<Slot>)>>,
+    /// The keepers that are running.
+    keepers: RefCell<Vec<Pid>>,
     directory: TempDir,
     /// With none, the command has all that its user has.
     surroundings: Option<Surroundings>,
@@ -157,11 +179,14 @@ async fn direct(mut socket: UnixStream, order: &Order) -> io::Result<Option<Repo
     Ok(line.map(|line| serde_json::from_str(&line)).transpose()?)
 }
 
-fn keeper_for(job: usize, root: &Path, own: &Path) -> Command {
+fn keeper_for(job: usize, root: &Path, own: &Path, surroundings: Option<&Surroundings>) -> Command {
     let mut keeper = Command::new("/proc/self/exe");
-    for (name, _) in std::env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"OGV_")) {
-        keeper.env_remove(name);
-    }
+    match surroundings {
+        Some(it) => keeper.env_clear().envs(it.variables.passed.clone()),
+        None => keeper
+            .env_clear()
+            .envs(std::env::vars_os().filter(|it| !it.0.as_encoded_bytes().starts_with(b"OGV_"))),
+    };
     keeper.env("OGV_HOME", own.join("ogv")).env("OGV_JOB", job.to_string());
     keeper.arg0(keeper::NAME).current_dir(root).env("PWD", root);
     keeper
@@ -201,18 +226,32 @@ impl<'a> Tester<'a> {
         pass_on_no_open_files()?;
         // A test runs as the same user, who could otherwise read the key from this process's memory or open files.
         process::set_dumpable_behavior(DumpableBehavior::NotDumpable).map_err(io::Error::from)?;
+        orphans::adopt()?;
         let Rlimit { current: open_files, maximum } = process::getrlimit(Resource::Nofile);
         process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
         let directory = TempDir::with_prefix("ogv-test-")?;
-        let scratches =
-            (0..jobs).map(|job| Scratch::new(directory.path().join(job.to_string())).into()).collect();
+        let scratches = (0..jobs)
+            .map(|job| (Scratch::new(directory.path().join(job.to_string())), Vec::new()).into())
+            .collect();
         let sweeper = at_our_end(SWEEP, directory.path())?;
-        Ok(Self { args, echoes: false, scratches, directory, surroundings, open_files, sweeper })
+        Ok(Self {
+            args,
+            echoes: false,
+            scratches,
+            keepers: RefCell::default(),
+            directory,
+            surroundings,
+            open_files,
+            sweeper,
+        })
     }
 
     /// Why the tree fails, if it does.
     pub async fn test(&self, asked: Asked<'_>, mut tree: TreeToTest) -> Result<Option<Failure>> {
-        let mut scratch = self.scratches[asked.job.number].lock().await;
+        let (scratch, slots) = &mut *self.scratches[asked.job.number].lock().await;
+        if self.surroundings.as_ref().map_or(Ok(false), |it| it.renew(slots))? {
+            *scratch = Scratch::new(scratch.root().into());
+        }
         match scratch.fill(&tree).await {
             // If main can be written, a branch has a file that this disk cannot hold.
             Err(error) if error.code == Code::Io && !tree.changes.is_empty() => {
@@ -231,16 +270,24 @@ impl<'a> Tester<'a> {
                 for (path, why) in left_out {
                     output::warn(&format!("the test runs without {path:?}: {why}"));
                 }
-                self.run(&asked, &tree, scratch.root()).await
+                let outcome = self.run(&asked, &tree, scratch.root(), slots).await?;
+                let shared = self.surroundings.as_ref().filter(|_| self.scratches.len() > 1);
+                shared.map_or(Ok(()), Surroundings::check_apart).map(|()| outcome)
             }
         }
     }
 
     /// Each run has a directory for its home and its temporary files, so that it leaves nothing for the next.
-    async fn run(&self, asked: &Asked<'_>, tree: &TreeToTest, root: &Path) -> Result<Option<Failure>> {
+    async fn run(
+        &self,
+        asked: &Asked<'_>,
+        tree: &TreeToTest,
+        root: &Path,
+        slots: &[Slot],
+    ) -> Result<Option<Failure>> {
         let own = TempDir::with_prefix_in("run-", self.directory.path())?.keep();
         let mut sweeper = on_closing(SWEEP, &own)?;
-        let outcome = self.run_with(asked, tree, root, &own).await;
+        let outcome = self.run_with(asked, tree, root, slots, &own).await;
         tokio::task::spawn_blocking(move || sweeper.wait()).await.map_err(io::Error::from)??;
         outcome
     }
@@ -250,19 +297,23 @@ impl<'a> Tester<'a> {
         asked: &Asked<'_>,
         tree: &TreeToTest,
         root: &Path,
+        slots: &[Slot],
         own: &Path,
     ) -> Result<Option<Failure>> {
         let (RunArgs { command, time_limit }, mut keeper) =
-            (self.args, keeper_for(asked.job.number, root, own));
+            (self.args, keeper_for(asked.job.number, root, own, self.surroundings.as_ref()));
         let command =
             asked.script.map_or_else(|| command.clone(), |it| [SHELL, "-c", it].map(Into::into).into());
         tell(&mut keeper, &asked.job, tree, own)?;
-        let reach = self.surroundings.as_ref().map(|it| it.prepare(own, root, &mut keeper)).transpose()?;
+        let reach =
+            self.surroundings.as_ref().map(|it| it.prepare(own, root, slots, &mut keeper)).transpose()?;
         let order = Order { command: command.clone(), reach, open_files: self.open_files };
         let (output, input) = io::pipe()?;
         let (output, mut tail) = (pipe::Receiver::from_owned_fd(output.into())?, VecDeque::new());
         let (mut keeper, socket) = self.start(keeper, input)?;
-        let id = keeper.id().expect("it has not been waited for");
+        let id = keeper.id().and_then(|id| Pid::from_raw(id as i32)).expect("it has not been waited for");
+        let began = Process::of(id).map_or(0, |it| it.began);
+        self.keepers.borrow_mut().push(id);
         let (ended, end) = {
             let mut reading = std::pin::pin!(futures::future::maybe_done(self.read(output, &mut tail)));
             let ended = {
@@ -273,8 +324,15 @@ impl<'a> Tester<'a> {
                 }
             };
             // Its socket is closed, so it leaves nothing of the test to disturb the next. The test may have stopped it.
-            Pid::from_raw(id as i32).map(|pid| process::kill_process(pid, Signal::CONT));
+            process::kill_process(id, Signal::CONT).ok();
+            if timeout(TIDYING, keeper.wait()).await.is_err() {
+                keeper.start_kill()?;
+            }
             let end = keeper.wait().await?;
+            self.keepers.borrow_mut().retain(|it| *it != id);
+            if !end.success() {
+                self.kill_orphans(began)?;
+            }
             timeout(DRAINING, reading).await.ok();
             (ended, end)
         };
@@ -292,8 +350,7 @@ impl<'a> Tester<'a> {
             Some(Some(Report::Refused(error))) => return Err(error),
             Some(Some(Report::Broken(cause))) => fail!(Io, "cannot run the test: {cause}"),
         };
-        let mut why =
-            format!("{why}\n\n{}", String::from_utf8_lossy(tail.make_contiguous())).trim_end().to_owned();
+        let mut why = format!("{why}\n\n{}", self.recordable(tail.make_contiguous())).trim_end().to_owned();
         if order.reach.is_some_and(|it| !it.is_everything())
             && why.to_lowercase().contains("permission denied")
         {
@@ -305,6 +362,23 @@ impl<'a> Tester<'a> {
         Ok(Some(Failure { why, status }))
     }
 
+    /// A test can kill its keeper. All that it has started is then this process's, and in another session.
+    fn kill_orphans(&self, since: u64) -> io::Result<()> {
+        let (session, keepers) =
+            (Process::of(process::getpid()).and_then(|it| it.session), self.keepers.borrow());
+        orphans::kill(|it| it.session != session && it.began >= since && !keepers.contains(&it.id))
+    }
+
+    /// The end of a test's output, as history may have it.
+    fn recordable(&self, output: &[u8]) -> String {
+        let start = output.len().saturating_sub(TAIL_BYTES);
+        match &self.surroundings {
+            None => String::from_utf8_lossy(&output[start..]).into(),
+            Some(it) if refuse_our_own(&Default::default(), output, it.signer).is_err() => HAS_A_KEY.into(),
+            Some(it) => it.variables.blanked(output, start),
+        }
+    }
+
     fn start(&self, mut keeper: Command, output: PipeWriter) -> io::Result<(Child, UnixStream)> {
         let (own, other) = std::os::unix::net::UnixStream::pair()?;
         keeper.stdin(OwnedFd::from(other)).stdout(self.sweeper.as_fd().try_clone_to_owned()?).stderr(output);
@@ -314,12 +388,14 @@ impl<'a> Tester<'a> {
 
     async fn read(&self, mut output: pipe::Receiver, tail: &mut VecDeque<u8>) {
         let mut buffer = vec![0; 1 << 16];
+        let kept = TAIL_BYTES
+            + self.surroundings.as_ref().map_or(0, |it| it.variables.longest_secret()).max(KEY_BYTES);
         while let Ok(count @ 1..) = output.read(&mut buffer).await {
             if self.echoes {
                 io::stderr().write_all(&buffer[..count]).ok();
             }
             tail.extend(&buffer[..count]);
-            tail.drain(..tail.len().saturating_sub(TAIL_BYTES));
+            tail.drain(..tail.len().saturating_sub(kept));
         }
     }
 }

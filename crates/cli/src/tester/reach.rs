@@ -7,7 +7,7 @@ use std::path::Path;
 
 use landlock::{
     ABI, Access, AccessFs, CompatLevel, Compatible, PathBeneath, Ruleset, RulesetAttr, RulesetCreated,
-    RulesetCreatedAttr, RulesetError,
+    RulesetCreatedAttr, RulesetError, Scope,
 };
 use ogv_core::{Error, Result, error, fail};
 use rustix::fs::{CWD, Mode, OFlags, ResolveFlags};
@@ -81,7 +81,11 @@ impl Reach {
         let missing = self.keys.iter().map(Path::new).filter(|path| !path.exists());
         let awaited = Vec::from_iter(missing.filter_map(KeyFile::awaited));
         for grant in &self.grants {
-            let Ok(file) = open(grant.path.as_ref()) else { continue };
+            let file = match open(grant.path.as_ref()) {
+                Ok(file) => file,
+                Err(cause) if !grant.is_needed || cause.kind() == io::ErrorKind::NotFound => continue,
+                Err(cause) => fail!(Io, "no test is run, as it cannot be allowed {:?}: {cause}", grant.path),
+            };
             let found = file.metadata()?;
             match keys.iter().find(|key| key.is_within(&found)) {
                 None if !grant.is_needed && awaited.iter().any(|key| key.is_within(&found)) => {}
@@ -109,10 +113,12 @@ fn allow_only(files: Vec<(File, bool, bool)>) -> Result<RulesetCreated, RulesetE
     // Version 1 forbids every move between directories. Version 3 adds only truncation.
     let rules = Ruleset::default().set_compatibility(CompatLevel::HardRequirement);
     let rules = rules.handle_access(handled(ABI::V2))?.set_compatibility(CompatLevel::BestEffort);
-    let mut rules = rules.handle_access(handled(ABI::V3))?.create()?;
+    // Versions 6 and 9 keep a test from the sockets of daemons that could act for it.
+    let all = handled(ABI::V3) | AccessFs::ResolveUnix;
+    let mut rules = rules.handle_access(all)?.scope(Scope::AbstractUnixSocket)?.create()?;
     for (file, is_directory, may_write) in files {
-        let access = if may_write { handled(ABI::V3) } else { AccessFs::ReadFile | AccessFs::Execute };
-        let access = if is_directory { access } else { access & AccessFs::from_file(ABI::V3) };
+        let access = if may_write { all } else { AccessFs::ReadFile | AccessFs::Execute };
+        let access = if is_directory { access } else { access & AccessFs::from_file(ABI::V9) };
         rules = rules.add_rule(PathBeneath::new(file, access))?;
     }
     Ok(rules)

@@ -2,18 +2,19 @@
 
 use std::collections::BTreeSet;
 use std::env;
-use std::ffi::{OsStr, OsString};
+use std::ffi::OsString;
 use std::fs;
 use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use base64::Engine;
-use base64::prelude::BASE64_STANDARD;
-use ogv_core::{Result, SecretKey, error};
+use ogv_client::secrets::OwnKey;
+use ogv_core::{Result, error};
 use tokio::process::Command;
 
+use super::builds::{self, Slot};
 use super::reach::{Grant, Reach};
+use super::variables::{CACHES, TOOLCHAINS, Variables};
 
 /// Every test may read these. The last is often a link that leads out of `/etc`.
 const SYSTEM: &str =
@@ -23,42 +24,34 @@ const DEVICES: &str =
     "/dev/null /dev/zero /dev/full /dev/random /dev/urandom /dev/tty /dev/ptmx /dev/pts /dev/shm";
 /// Toolchains that their programs seek in the home directory.
 const AT_HOME: &str = ".rustup .local/lib .asdf .tool-versions";
-/// Variables that name what a toolchain reads.
-const TOOLCHAINS: &str = "RUSTUP_HOME JAVA_HOME GOROOT PYTHONPATH NODE_PATH LD_LIBRARY_PATH SSL_CERT_FILE SSL_CERT_DIR \
-    REQUESTS_CA_BUNDLE NODE_EXTRA_CA_CERTS";
-/// Variables that name where tools write. One that a test could not follow is unset, so its tool uses the test's home.
-const CACHES: &str = "XDG_CACHE_HOME XDG_CONFIG_HOME XDG_DATA_HOME XDG_STATE_HOME XDG_RUNTIME_DIR TMP TEMP CARGO_HOME \
-    CARGO_TARGET_DIR GOPATH GOCACHE GOMODCACHE GRADLE_USER_HOME PIP_CACHE_DIR UV_CACHE_DIR npm_config_cache \
-    NPM_CONFIG_CACHE CCACHE_DIR SCCACHE_DIR";
+/// Where the system answers for the names of users and hosts.
+const SOCKETS: &str = "/run/nscd/socket /run/systemd/resolve/io.systemd.Resolve /var/lib/sss/pipes/nss";
+/// In the home directory, these have a `bin`, and beside it credentials that none of its programs needs.
+const NO_INSTALLATIONS: [&str; 2] = [".cargo", ".local"];
 
 #[derive(clap::Args)]
 pub struct AllowArgs {
     /// Let the test read this too, such as a toolchain or a file of settings. It can be repeated.
     #[arg(long, value_name = "PATH")]
     allow_read: Vec<PathBuf>,
-    /// Let the test read and write this, such as a build cache. It can be repeated.
+    /// Let the test read and write this, such as a build cache or a daemon's socket. It can be repeated.
     #[arg(long, value_name = "PATH")]
     allow_write: Vec<PathBuf>,
+    /// Pass this variable on to the test. It can be repeated.
+    #[arg(long, value_name = "NAME")]
+    allow_env: Vec<String>,
 }
 
 pub struct Surroundings {
     reach: Reach,
     /// What of the user's home has a link in the test's: the place there, and where it leads.
     links: BTreeSet<(PathBuf, PathBuf)>,
-    /// The variables that have the signer's secret.
-    secret: Vec<OsString>,
-}
-
-/// A CI service hands over a key in a variable, as it is or in Base64.
-fn variables_with(key: &SecretKey) -> Vec<OsString> {
-    let secret = hex::encode(key.seed());
-    let has_it = |text: &[u8]| String::from_utf8_lossy(text).to_lowercase().contains(&secret);
-    let holds_it = |value: &OsStr| {
-        let text =
-            Vec::from_iter(value.as_encoded_bytes().iter().copied().filter(|it| !it.is_ascii_whitespace()));
-        has_it(&text) || BASE64_STANDARD.decode(text).is_ok_and(|text| has_it(&text))
-    };
-    env::vars_os().filter(|(_, value)| holds_it(value)).map(|(name, _)| name).collect()
+    /// Those that the user has named, each with whether it is a directory to write in.
+    named: Vec<(PathBuf, bool)>,
+    /// Each variable that names a directory for Cargo's builds, and that directory.
+    builds: Vec<(&'static str, PathBuf)>,
+    pub variables: Variables,
+    pub signer: OwnKey,
 }
 
 fn grant(path: impl AsRef<Path>, may_write: bool, is_needed: bool) -> io::Result<Grant> {
@@ -69,20 +62,22 @@ fn listed_in(variable: &str) -> Vec<PathBuf> {
     env::split_paths(&env::var_os(variable).unwrap_or_default()).filter(|path| path.is_absolute()).collect()
 }
 
-/// What the programs on `PATH` and the command need: themselves, and the installations that they belong to.
-fn programs(command: &Path, home: &Path) -> BTreeSet<PathBuf> {
+/// What the programs on `PATH` and the commands need: themselves, and the installations that they belong to.
+fn programs(commands: &[PathBuf], home: &Path) -> BTreeSet<PathBuf> {
     let directories = listed_in("PATH");
     // A script in a virtual environment is run by a link beside it.
-    let beside = command.parent().filter(|it| it.is_absolute() && it.ends_with("bin"));
+    let commands = Vec::from_iter(commands.iter().filter(|it| it.is_absolute()).cloned());
+    let beside = commands.iter().filter_map(|it| it.parent()).filter(|it| it.ends_with("bin"));
     let entries =
         directories.iter().map(PathBuf::as_path).chain(beside).flat_map(fs::read_dir).flatten().flatten();
     let links = entries.filter(|it| it.file_type().is_ok_and(|kind| kind.is_symlink())).map(|it| it.path());
-    let command = Vec::from_iter(command.is_absolute().then(|| command.to_owned()));
-    let files = links.chain(command.clone()).flat_map(fs::canonicalize).filter(|path| path.is_file());
-    let files = Vec::from_iter(files.chain(command));
+    let files = links.chain(commands.clone()).flat_map(fs::canonicalize).filter(|path| path.is_file());
+    let files = Vec::from_iter(files.chain(commands.clone()));
     let installation = |directory: &Path| {
         let is_part = ["bin", "sbin", "shims"].iter().any(|name| directory.ends_with(name));
-        directory.parent().filter(|top| is_part && !home.starts_with(top)).map(Path::to_owned)
+        let is_private =
+            |top: &Path| home.starts_with(top) || NO_INSTALLATIONS.iter().any(|it| top.ends_with(it));
+        directory.parent().filter(|top| is_part && !is_private(top)).map(Path::to_owned)
     };
     let holders = directories.iter().map(PathBuf::as_path).chain(files.iter().filter_map(|it| it.parent()));
     let installations = Vec::from_iter(holders.filter_map(installation));
@@ -92,22 +87,27 @@ fn programs(command: &Path, home: &Path) -> BTreeSet<PathBuf> {
 
 impl Surroundings {
     /// Fails if one of the files `keys` is among what a test needs.
-    pub fn new(args: &AllowArgs, command: &OsStr, keys: Vec<PathBuf>, signer: &SecretKey) -> Result<Self> {
+    pub fn new(args: &AllowArgs, commands: &[PathBuf], keys: Vec<PathBuf>, signer: OwnKey) -> Result<Self> {
         let home = env::home_dir().unwrap_or_else(|| "/".into());
         let mut grants = BTreeSet::from_iter(SYSTEM.split(' ').flat_map(|path| grant(path, false, true)));
         // A new user namespace is set up in `/proc`. Root could change the kernel's settings there.
         let own = (!rustix::process::geteuid().is_root()).then_some("/proc");
-        grants.extend(DEVICES.split(' ').chain(own).flat_map(|path| grant(path, true, false)));
+        grants.extend(
+            DEVICES.split(' ').chain(SOCKETS.split(' ')).chain(own).flat_map(|path| grant(path, true, false)),
+        );
         let mut at_home = Vec::from_iter(AT_HOME.split(' ').map(|name| home.join(name)));
         let toolchains = TOOLCHAINS.split(' ').flat_map(listed_in).chain(at_home.clone());
-        let tools = toolchains.chain(programs(command.as_ref(), &home)).filter(|it| !home.starts_with(it));
+        let tools = toolchains.chain(programs(commands, &home)).filter(|it| !home.starts_with(it));
         grants.extend(tools.flat_map(|path| grant(path, false, false)));
+        let mut named = Vec::new();
         for (paths, may_write) in [(&args.allow_read, false), (&args.allow_write, true)] {
             for path in paths {
                 let made = if may_write && !path.exists() { fs::create_dir_all(path) } else { Ok(()) };
-                grants.insert(made.and_then(|()| grant(path, may_write, true)).map_err(
+                let found = made.and_then(|()| grant(path, may_write, true)).map_err(
                     |cause| error!(Io, "cannot allow tests {path:?}: {cause}"; "name a file or directory of this machine"),
-                )?);
+                )?;
+                named.push((PathBuf::from(&found.path), may_write && path.is_dir()));
+                grants.insert(found);
                 at_home.push(std::path::absolute(path)?);
             }
         }
@@ -118,13 +118,51 @@ impl Surroundings {
         let reach =
             Reach { grants: Vec::from_iter(grants), keys: keys.into_iter().map(OsString::from).collect() };
         reach.check()?;
-        Ok(Self { reach, links, secret: variables_with(signer) })
+        let variables = Variables::new(&args.allow_env, reach.is_everything(), signer)?;
+        let builds = builds::VARIABLES.into_iter().filter_map(|name| Some((name, listed_in(name).pop()?)));
+        let builds = builds
+            .filter(|(_, path)| is_writable(&reach, path))
+            .map(|(name, path)| (name, path.canonicalize().unwrap_or(path)))
+            .collect();
+        Ok(Self { reach, links, named, builds, variables, signer })
+    }
+
+    /// Makes again a cache that has been cleared, and gives a copy the `slots` that it lacks. Returns whether there were
+    /// any: their builds may be newer than its files.
+    pub fn renew(&self, slots: &mut Vec<Slot>) -> Result<bool> {
+        for (path, is_cache) in &self.named {
+            let found = if *is_cache { fs::create_dir_all(path) } else { path.metadata().map(drop) };
+            found.map_err(|cause| error!(Unavailable, "cannot allow tests {path:?}: {cause}"))?;
+        }
+        slots.retain(Slot::is_held);
+        let held = slots.len();
+        for (_, shared) in &self.builds {
+            if slots.iter().all(|it| it.shared != *shared) {
+                slots.push(
+                    Slot::take(shared).map_err(|cause| error!(Io, "cannot build in {shared:?}: {cause}"))?,
+                );
+            }
+        }
+        Ok(slots.len() > held)
+    }
+
+    /// Fails if jobs that run at once would mix their builds.
+    pub fn check_apart(&self) -> Result<()> {
+        let caches = self
+            .named
+            .iter()
+            .filter(|(path, is_cache)| *is_cache && self.builds.iter().all(|it| !it.1.starts_with(path)));
+        caches.into_iter().try_for_each(|(path, _)| builds::refuse_shared(path))
     }
 
     /// Furnishes the empty directory `own` for one run in the copy `root`, and points the run's variables at it.
-    pub fn prepare(&self, own: &Path, root: &Path, run: &mut Command) -> io::Result<Reach> {
+    pub fn prepare(&self, own: &Path, root: &Path, slots: &[Slot], run: &mut Command) -> io::Result<Reach> {
         let mut reach = self.reach.clone();
-        self.secret.iter().for_each(|name| _ = run.env_remove(name));
+        for (name, shared) in &self.builds {
+            let slot = slots.iter().find(|it| it.shared == *shared).expect("they have been renewed");
+            fs::create_dir_all(&slot.own)?;
+            run.env(name, &slot.own);
+        }
         if reach.is_everything() {
             return Ok(reach);
         }
@@ -144,13 +182,13 @@ impl Surroundings {
             }
         }
         run.env("HOME", home).env("TMPDIR", temporary);
-        let is_writable = |path: &PathBuf| {
-            let path = path.ancestors().find_map(|it| it.canonicalize().ok()).unwrap_or_default();
-            reach.grants.iter().any(|grant| grant.may_write && path.starts_with(&grant.path))
-        };
-        for variable in CACHES.split(' ').filter(|name| !listed_in(name).iter().all(is_writable)) {
-            run.env_remove(variable);
-        }
+        let is_usable = |name: &&str| listed_in(name).iter().all(|path| is_writable(&reach, path));
+        CACHES.split(' ').filter(|name| !is_usable(name)).for_each(|name| _ = run.env_remove(name));
         Ok(reach)
     }
+}
+
+fn is_writable(reach: &Reach, path: &Path) -> bool {
+    let path = path.ancestors().find_map(|it| it.canonicalize().ok()).unwrap_or_default();
+    reach.grants.iter().any(|grant| grant.may_write && path.starts_with(&grant.path))
 }

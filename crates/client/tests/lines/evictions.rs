@@ -22,9 +22,10 @@ async fn slip_in(world: &World, who: char, plan: ogv_client::Plan) -> OpId {
     let client = world.by(who);
     let sealed = plan.draft.seal_unstaged(client.signer(), &client.about("")).unwrap();
     for ops in sealed.submissions() {
-        let saved = client.save(Saving { ops, checked_ms_ago: Some(0), ..Saving::default() }).await;
+        let saved = world.admin.save(Saving { ops, checked_ms_ago: Some(0), ..Saving::default() }).await;
         assert!(saved.iter().all(Result::is_ok));
     }
+    client.observe(&world.admin.token()).unwrap();
     sealed.op
 }
 

@@ -97,7 +97,8 @@ impl World {
     pub async fn race_signed(&self, who: &Client, parcel: &ogv_client::Parcel) -> Result<Landed> {
         if parcel.sealed.claim().is_none() {
             for ops in parcel.sealed.submissions() {
-                who.save(Saving { ops, checked_ms_ago: Some(0), ..Saving::default() })
+                self.admin
+                    .save(Saving { ops, checked_ms_ago: Some(0), ..Saving::default() })
                     .await
                     .into_iter()
                     .collect::<Result<Vec<_>>>()?;

@@ -26,8 +26,8 @@ pub struct Ack {
 pub struct Saving {
     #[serde(deserialize_with = "codec::cut_short::<{ limits::SUBMISSIONS }, _, _, _>")]
     pub ops: Vec<Submission>,
-    /// How long before the call its edits were compared with a current view. Unless that was just now, the node
-    /// compares them.
+    /// How long before the call its edits were compared with a current view. It counts for a change that is made
+    /// again. Other edits the node compares itself, unless an admin has done so just now.
     pub checked_ms_ago: Option<u32>,
     pub if_stale: IfStale,
     /// With [`IfStale::Ignore`]: the history is taken even where it changes protected paths.

@@ -126,7 +126,7 @@ impl Checker {
         Ok(is_free.then_some(Finding::Compared))
     }
 
-    /// A finding for each of `ops`. If their client `has_checked` them just now, that is believed, unless some attempt
+    /// A finding for each of `ops`. If an admin `has_checked` them just now, that is believed, unless some attempt
     /// is in doubt.
     pub async fn check(
         &self,

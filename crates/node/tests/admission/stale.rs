@@ -49,6 +49,8 @@ async fn a_caller_may_have_a_stale_edit_refused_and_an_admin_may_skip_the_check(
 
     let with = |if_stale| Saving { if_stale, ..saving(&stale) };
     assert_eq!(late.save(with(IfStale::Refuse)).await, [Ok(Saved::Stale(vec![file.file]))]);
+    let said_to_be_checked = Saving { checked_ms_ago: Some(0), ..with(IfStale::Refuse) };
+    assert_eq!(late.save(said_to_be_checked).await, [Ok(Saved::Stale(vec![file.file]))]);
     assert_refused(late.save(with(IfStale::Ignore)).await.remove(0), Code::Forbidden, "only an admin");
     assert_eq!(cluster.operations().await, before);
     cluster.admin.save(with(IfStale::Ignore)).await.remove(0).unwrap();

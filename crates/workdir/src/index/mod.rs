@@ -163,14 +163,23 @@ impl Index {
         Ok(found.into_iter().collect())
     }
 
+    /// Whether `path` is a tracked file, or has one beneath it.
+    pub fn has(&self, path: &RepoPath) -> Result<bool> {
+        Ok(self.directory(path)?.is_some() || !self.get([path.clone()])?.is_empty())
+    }
+
+    fn directory(&self, path: &RepoPath) -> Result<Option<Pointer>> {
+        let descend = |at, name| self.with_directory(at, |record| Ok(named(&record.directories, name)));
+        parts(&path.0).try_fold(self.top(), descend)
+    }
+
     /// Shows `visit` each file beneath the directory `scope`, with the directory that it is in and its name.
     pub fn for_each(
         &self,
         scope: &RepoPath,
         mut visit: impl FnMut(&RepoPath, &[u8], &Tracked),
     ) -> Result<()> {
-        let descend = |at, name| self.with_directory(at, |record| Ok(named(&record.directories, name)));
-        let mut open = vec![(scope.clone(), parts(&scope.0).try_fold(self.top(), descend)?)];
+        let mut open = vec![(scope.clone(), self.directory(scope)?)];
         while let Some((path, at)) = open.pop() {
             self.with_directory(at, |record| {
                 record.files.iter().for_each(|(name, tracked)| visit(&path, name, tracked));

@@ -74,6 +74,7 @@ pub(super) struct Batch<'a> {
     pub rests_on: parking_lot::Mutex<Cut>,
     /// Another node may have been sent its operations.
     pub has_copies: bool,
+    /// An admin, who may skip every check, says that it has just compared the edits. No other sender is believed.
     pub is_checked: bool,
     /// Until when its sender's own check holds.
     pub checked_until: Option<Instant>,
@@ -98,6 +99,10 @@ impl<'a> Batch<'a> {
         let mut ops = BTreeMap::new();
         ops.extend(decoded.iter().flatten().map(|signed| (signed.id, signed.clone())));
         let age = saving.checked_ms_ago.map(|age| Duration::from_millis(age.into()));
+        let is_admin = || {
+            caller.as_ref().is_ok_and(|&id| live.view.catalog().author(id).is_some_and(|it| it.grant.admin))
+        };
+        let is_checked = age.is_some_and(|age| age <= FRESH_CHECK) && is_admin();
         let mut driving = saving.driving.unwrap_or_default();
         // An attempt that lingers keeps rivals out, and can be asked for again and again.
         driving.pauses &= caller.is_ok();
@@ -124,7 +129,7 @@ impl<'a> Batch<'a> {
             },
             rests_on: Default::default(),
             has_copies: saving.is_repeat || saving.is_resent,
-            is_checked: age.is_some_and(|age| age <= FRESH_CHECK),
+            is_checked,
             checked_until: age.map(|age| Instant::now() + FRESH_CHECK.saturating_sub(age)),
             driving,
             sender,

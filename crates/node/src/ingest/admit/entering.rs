@@ -44,7 +44,7 @@ impl Admission {
 
     /// Its sender's word spares a call the check for staleness, but not the newest rules.
     pub(super) async fn await_rules(&self, batch: &Batch<'_>) -> Result<()> {
-        if batch.is_checked {
+        if batch.checked_until.is_some() {
             batch.live.reach(&*self.feeds.news_of_rules().await?).await?;
         }
         Ok(())

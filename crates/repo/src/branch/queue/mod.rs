@@ -156,9 +156,17 @@ impl Queue {
             tested.iter().for_each(|it| self.forgive(it));
         }
         // A test that those before it did not get may fail without it. It is then a suspect, and is tested alone.
-        if let Some((end, Some(failure))) = failure.filter(|(end, _)| *end == passed + 1)
+        if let Some((end, Some(mut failure))) = failure.filter(|(end, _)| *end == passed + 1)
             && (passed == 0 || tested.contains(&failure.test))
         {
+            // Their run may have left out what they do not change, so it says nothing of main.
+            if passed > 0 {
+                match Box::pin(self.main_passes(&batch.main, &failure.test, &test)).await {
+                    Ok(true) => {}
+                    Ok(false) => failure.why.insert_str(0, blame::MAIN_FAILS),
+                    Err(_) => return Ok(round),
+                }
+            }
             // If this is not saved, the branch is only tested again.
             match Box::pin(self.save_failure(&batch, end, &failure)).await {
                 Err(error) if round.merged.is_none() => return Err(error),

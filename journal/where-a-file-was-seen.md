@@ -22,7 +22,8 @@ None but the last was built.
 A volume is known by the inode and the birth of its top directory. `.ogv/volumes` maps paths to volumes, and the nearest entry above a file counts. Only a file that differs is asked where it is now, so a clean scan makes no more calls.
 
 - **A directory that is mounted on itself is no other volume.** Sandboxes do that to make a part writable. The listing of its parent has the inode of what is covered, so no record is needed.
-- **A volume that has one tracked file unchanged is a copy of the directory.** All files that it has then count as seen there. Those that it lacks stay with their old volume, so even this deletes nothing. An empty file proves nothing.
+- **A volume that has as many files unchanged as it lacks is a copy of the directory.** Its files then count as seen there. Those that it lacks stay with their old volume, so even this deletes nothing. An empty file proves nothing.
+- **A file that differs there, and is older than the last land or sync, stays too.** The first version took them along. Work that had landed from a volume was then reverted by the old files beneath it.
 - **A name must be the file's own.** An agent that has made one file in a mask may well land its directory.
 
 ## What it costs

@@ -3,6 +3,7 @@
 //! The copy records the [`Volume`] on which it last saw each file. What another volume shows at that path says nothing
 //! about the file, so it does not land unless it is named, and a sync leaves it. See `journal/where-a-file-was-seen.md`.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::{FileId, Hash, RepoPath, Result};
@@ -14,8 +15,7 @@ use crate::index::Updates;
 use crate::scan::{Found, Wanted};
 use crate::sealed::{seal, unseal};
 use crate::stage::Candidate;
-use crate::tracked::Tracked;
-use crate::tree::split;
+use crate::tree::{Local, split};
 use crate::volumes::{Place, Volume, Volumes};
 use crate::{Home, Skipped, WorkingCopy, linux};
 
@@ -25,8 +25,9 @@ const HIDDEN: &str =
     "a mount hides it, as in a sandbox; to land a file as it is here, name that file in `ogv land`";
 pub const MOUNTED: &str =
     "a mount hides it or keeps it from being replaced, as in a sandbox; sync outside that";
-const UNMOUNTED: &str = "it was last seen on a mount that is gone; `ogv sync --discard PATH` writes it here, or to land a file as it is here, name that file in `ogv land`";
-const CARRIED: &str = "its directory may have moved, and a mount hides it there; land outside the sandbox, or to delete it, name it";
+const UNMOUNTED: &str = "it is as it was before a mount came and went; put it back with `ogv sync --discard PATH`, remove it if it is new, or to land a file as it is here, name that file in `ogv land`";
+const CARRIED: &str =
+    "it may have been moved to where a mount hides it; land outside the sandbox, or to delete it, name it";
 
 /// Where the files were last seen. The nearest entry at or above a path counts, so a copy with no mounts has none.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -54,6 +55,34 @@ impl Seen {
         if self.on(path) != volume {
             self.0.insert(path.clone(), volume);
         }
+    }
+}
+
+/// What a scan has found, for looking up. A file is old if it was written before the last land or sync.
+struct Looks<'a> {
+    absent: FxHashSet<&'a RepoPath>,
+    /// Of each modified file.
+    is_old: FxHashMap<&'a RepoPath, bool>,
+    old_and_new: Vec<&'a RepoPath>,
+}
+
+impl<'a> Looks<'a> {
+    fn of(found: &'a Found, since_ms: u64) -> Self {
+        let is_old = |local: &Local| local.stamp.written_ms() < since_ms;
+        Self {
+            absent: found
+                .missing
+                .iter()
+                .map(|it| &it.0)
+                .chain(found.skipped.iter().map(|it| &it.path))
+                .collect(),
+            is_old: found.modified.iter().map(|it| (&it.0, is_old(&it.2))).collect(),
+            old_and_new: found.new.iter().filter(|it| is_old(&it.1)).map(|it| &it.0).collect(),
+        }
+    }
+
+    fn is_absent(&self, path: &RepoPath) -> bool {
+        path.directories().chain([path.clone()]).any(|it| self.absent.contains(&it))
     }
 }
 
@@ -91,19 +120,28 @@ impl WorkingCopy {
             (Place { volume: Volume::Own, .. }, seen) => Some((seen.top, UNMOUNTED)),
             (now, _) => Some((now.top, HIDDEN)),
         };
-        let new = found.new.par_iter().chain(&found.secrets).map(|it| &it.0);
-        let new: Vec<_> = new.filter_map(|path| Some((path, self.unseen_top(&volumes, path)?))).collect();
+        let new = || found.new.par_iter().chain(&found.secrets).map(|it| &it.0);
         let mut tops = BTreeSet::new();
-        for top in BTreeSet::from_iter(new.iter().map(|it| &it.1)) {
-            tops.extend((carried.contains(top) || self.index.has(top)?).then_some(top.clone()));
+        for top in new().filter_map(|path| self.unseen_top(&volumes, path)).collect::<BTreeSet<_>>() {
+            tops.extend((carried.contains(&top) || self.index.has(&top)?).then_some(top));
         }
-        let new = new.into_par_iter().filter(|it| tops.contains(&it.1));
+        // A new file has an entry of its own if it was found there as a volume came or went.
+        let mask_of_new = |path: &RepoPath| match self.seen.0.contains_key(path) {
+            true => mask_of(path),
+            false if tops.is_empty() => None,
+            false => {
+                self.unseen_top(&volumes, path).filter(|top| tops.contains(top)).map(|top| (top, HIDDEN))
+            }
+        };
+        let new: Vec<_> = new().filter_map(|path| Some((path, Some(mask_of_new(path)?)))).collect();
+        let moved_in = FxHashSet::from_iter(new.iter().map(|it| split(it.0).1));
         let missing = found.missing.par_iter().map(|(path, _)| {
-            (path, mask_of(path).or_else(|| Some((self.left_behind(path, &names)?, CARRIED))))
+            let moved = || moved_in.contains(split(path).1).then(|| path.clone());
+            (path, mask_of(path).or_else(|| Some((self.left_behind(path, &names).or_else(moved)?, CARRIED))))
         });
         let masked: FxHashMap<RepoPath, (RepoPath, &str)> = missing
             .chain(found.modified.par_iter().map(|it| (&it.0, mask_of(&it.0))))
-            .chain(new.map(|(path, top)| (path, Some((top, HIDDEN)))))
+            .chain(new)
             .filter_map(|(path, mask)| Some((path.clone(), mask.filter(|_| !is_named.contains(path))?)))
             .collect();
         if masked.is_empty() {
@@ -158,41 +196,46 @@ impl WorkingCopy {
         if candidates.par_iter().any(has_unseen) { self.scan(&Wanted::default()).map(drop) } else { Ok(()) }
     }
 
-    /// Learns from a scan of everything. A volume that has one of the files just as it is on record is no mask, but a
-    /// copy of the directory. So all files that it has count as seen there.
+    /// Learns from a scan of everything, of each volume that has come or gone.
     pub(crate) fn adopt_volumes(&mut self, found: &Found) -> Result<()> {
         let (volumes, mut seen) = (Volumes::of(&self.tree), self.seen.clone());
-        let differing = found.missing.iter().map(|it| &it.0).chain(found.modified.iter().map(|it| &it.0));
-        let differing = FxHashSet::from_iter(differing);
-        let mut tops: BTreeSet<_> = differing.par_iter().map(|path| volumes.place(path).top).collect();
+        let differing =
+            found.missing.par_iter().map(|it| &it.0).chain(found.modified.par_iter().map(|it| &it.0));
+        let mut tops: BTreeSet<_> = differing.map(|path| volumes.place(path).top).collect();
         tops.extend(found.mounts.iter().chain(self.seen.0.keys()).cloned().chain([RepoPath::default()]));
-        let absent = found.missing.iter().map(|it| &it.0).chain(found.skipped.iter().map(|it| &it.path));
-        let absent = std::cell::LazyCell::new(|| FxHashSet::from_iter(absent));
+        let looks = LazyCell::new(|| Looks::of(found, self.home.cut_shown_at()));
         for top in tops {
             let volume = volumes.place(&top).volume;
             if volume == seen.on(&top) {
                 continue;
             }
             let files = self.index.within(&top)?;
-            let is_here = |path: &RepoPath| {
-                path.directories().chain([path.clone()]).all(|it| !absent.contains(&it))
-                    && volumes.place(path).volume == volume
-            };
+            let is_here = |path: &RepoPath| volumes.place(path).volume == volume && !looks.is_absent(path);
             // A mask may well have an empty file.
-            let is_proof = |(path, tracked): (&RepoPath, &Tracked)| {
-                (tracked.hash != Hash::of(b"") || *path == top)
-                    && !differing.contains(path)
+            let unchanged = files.iter().filter(|(path, tracked)| {
+                (tracked.hash != Hash::of(b"") || **path == top)
+                    && !looks.is_old.contains_key(path)
                     && seen.on(path) != volume
                     && is_here(path)
-            };
-            if files.is_empty() {
-                seen.0.remove(&top);
-            } else if files.iter().any(is_proof) {
-                let now =
-                    Vec::from_iter(files.keys().map(|it| if is_here(it) { volume } else { seen.on(it) }));
+            });
+            let lacking = files.keys().filter(|it| looks.is_absent(it) && volumes.place(it).volume == volume);
+            // Then it is no mask, but a copy of the directory.
+            let is_copy = unchanged.count() >= lacking.count().max(1);
+            if !is_copy && volume != Volume::Own {
+                continue;
+            }
+            // What it has from before the last land or sync may be what that has replaced or removed.
+            let is_current =
+                |path: &RepoPath| is_copy && is_here(path) && looks.is_old.get(path) != Some(&true);
+            let now =
+                Vec::from_iter(files.keys().map(|it| if is_current(it) { volume } else { seen.on(it) }));
+            let left = looks.old_and_new.iter().filter(|it| it.is_within(&top) && seen.on(it) != volume);
+            let left = Vec::from_iter(left.map(|&it| (it.clone(), seen.on(it))));
+            if is_copy || files.is_empty() {
                 seen.set(&top, volume);
                 files.keys().zip(now).for_each(|(path, volume)| seen.set(path, volume));
             }
+            seen.0.extend(left);
         }
         self.keep_seen(seen)
     }
@@ -209,6 +252,7 @@ impl WorkingCopy {
         let before = self.index.get(updates.keys().cloned())?;
         let origins = FxHashMap::from_iter(before.iter().map(|(path, tracked)| (tracked.file, path)));
         let (mut seen, mut unseen) = (self.seen.clone(), Vec::new());
+        updates.iter().filter(|it| it.1.is_none()).for_each(|(path, _)| _ = seen.0.remove(path));
         for (path, tracked, Place { top, volume }) in written {
             let origin = origins.get(&tracked.file).copied().or(before.contains_key(path).then_some(path));
             match origin.map(|it| self.seen.on(it)).filter(|it| *it != volume) {

@@ -5,7 +5,7 @@ Right: what is deleted or edited on the volume that had it lands. What only a mo
 from desk import *
 
 ada, work = up(), ROOT / "work"
-files = {f"{top}/{name}": f"{top} {name}\n" for top in ("copied", "stubs", "ro") for name in "abc"} | {"conf": "real\n"}
+files = {f"{top}/{name}": f"{top} {name}\n" for top in ("copied", "stubs", "ro") for name in "abce"} | {"conf": "real\n", "ro/d": "d\n"}
 create(ada, files)
 cli("clone", os.environ["OGV_URL"], work)
 
@@ -38,6 +38,9 @@ put("stubs/a", "stub\n"), put("stubs/new", "stub\n"), put("conf", "stub\n")
 with mounted("stubs", "stubs"), mounted("conf", "conf"):
     lands("stubs", {})
     run("land", "-m", "The directory", "stubs", cwd=work)[0] or verdict(False, "a directory's name took what is hidden")
+    shutil.move(work / "ro/d", work / "stubs/d")
+    lands("a move into a mask", {})
+    shutil.move(work / "stubs/d", work / "ro/d")
     lands("a named delete", {"stubs/b": None}, "stubs/b")
 (work / "stubs/b").unlink()
 
@@ -68,6 +71,7 @@ with mounted("copied", "volume"):
     arrives("copied/new") or verdict(False, "a sync left a volume that has the files")
     (work / "copied/a").unlink(), put(work / "copied/b", "edited\n")
     lands("work on a volume", {"copied/a": None, "copied/b": "edited\n"})
-(work / "copied/a").unlink(), put(work / "copied/b", "edited\n")
-lands("the volume with the new file is gone", {})
+lands("the old files beneath it", {})
+(work / "copied/a").unlink(), cli("sync", "--discard", "copied", cwd=work), put(work / "copied/b", "again\n")
+lands("work beneath it", {"copied/b": "again\n"})
 verdict(True)

@@ -62,17 +62,25 @@ fn listed_in(variable: &str) -> Vec<PathBuf> {
     env::split_paths(&env::var_os(variable).unwrap_or_default()).filter(|path| path.is_absolute()).collect()
 }
 
+/// Where the links in these directories lead.
+fn linked_in(directories: &[PathBuf]) -> impl Iterator<Item = PathBuf> {
+    let entries = directories.iter().flat_map(fs::read_dir).flatten().flatten();
+    entries
+        .filter(|it| it.file_type().is_ok_and(|kind| kind.is_symlink()))
+        .flat_map(|it| it.path().canonicalize())
+}
+
 /// What the programs on `PATH` and the commands need: themselves, and the installations that they belong to.
 fn programs(commands: &[PathBuf], home: &Path) -> BTreeSet<PathBuf> {
     let directories = listed_in("PATH");
+    let is_foreign = |path: &Path| !SYSTEM.split(' ').any(|system| path.starts_with(system));
+    let mut files = Vec::from_iter(commands.iter().filter(|it| it.is_absolute()).cloned());
+    files.extend(linked_in(&directories).chain(files.clone().into_iter().flat_map(fs::canonicalize)));
     // A script in a virtual environment is run by a link beside it.
-    let commands = Vec::from_iter(commands.iter().filter(|it| it.is_absolute()).cloned());
-    let beside = commands.iter().filter_map(|it| it.parent()).filter(|it| it.ends_with("bin"));
-    let entries =
-        directories.iter().map(PathBuf::as_path).chain(beside).flat_map(fs::read_dir).flatten().flatten();
-    let links = entries.filter(|it| it.file_type().is_ok_and(|kind| kind.is_symlink())).map(|it| it.path());
-    let files = links.chain(commands.clone()).flat_map(fs::canonicalize).filter(|path| path.is_file());
-    let files = Vec::from_iter(files.chain(commands.clone()));
+    let beside = files.iter().filter_map(|it| it.parent()).filter(|it| it.ends_with("bin") && is_foreign(it));
+    let beside = Vec::from_iter(BTreeSet::from_iter(beside.map(Path::to_owned)));
+    files.extend(linked_in(&beside));
+    files.retain(|path| path.is_file());
     let installation = |directory: &Path| {
         let is_part = ["bin", "sbin", "shims"].iter().any(|name| directory.ends_with(name));
         let is_private =
@@ -82,7 +90,7 @@ fn programs(commands: &[PathBuf], home: &Path) -> BTreeSet<PathBuf> {
     let holders = directories.iter().map(PathBuf::as_path).chain(files.iter().filter_map(|it| it.parent()));
     let installations = Vec::from_iter(holders.filter_map(installation));
     let all = [directories, files, installations].into_iter().flatten();
-    all.filter(|path| !SYSTEM.split(' ').any(|system| path.starts_with(system))).collect()
+    all.filter(|path| is_foreign(path)).collect()
 }
 
 impl Surroundings {

@@ -12,4 +12,4 @@ No rule can be exact. The buffer has the very bytes of the new version with the 
 
 **Test.** `checks/bugs/tests/copies/stale-buffer-that-has-one-synced-line-reverts-no-other.py`.
 
-**Cost.** To remove one of two small changes that a sync has just brought, one must name the file.
+**Cost.** To remove one of two small changes that a sync has just brought, one must name the file. Of 6,000 edits from this project's own history, each judged as if a sync had brought the edit before it, 173 would have to be named, and 148 before.

@@ -28,5 +28,5 @@ A volume is known by the inode and the birth of its top directory. `.ogv/volumes
 
 ## What it costs
 
-A land and a sync make one more `statx` call for each file that they handle. A file that was deleted on a volume before any command had seen it there must be named.
+A land makes three more `statx` calls for each file that it handles, and a sync up to four. A file that was deleted on a volume before any command had seen it there must be named.
 If a directory is renamed outside a sandbox, which then masks the new name, its files look deleted: nothing inside ties the two together.

@@ -6,8 +6,8 @@ Area: Branches and review
 
 **Cause.** Only the keeper adopted orphans, and a test may signal it.
 
-**Fix.** The tester adopts them too. When a keeper dies, it kills each younger child in another session, apart from the other keepers. A keeper that is kept stopped is killed after 10 s. Landlock could bar such signals, but tests [ask daemons whether they run](roots-test-finds-its-build-daemon.md).
+**Fix.** The tester adopts them too. When a keeper has ended, it kills each younger child in another session, apart from the other keepers. A keeper that is kept stopped is killed after 10 s. Landlock could bar such signals, but tests [ask daemons whether they run](roots-test-finds-its-build-daemon.md).
 
 **Test.** `checks/bugs/tests/branches/test-that-kills-its-keeper-decides-no-later-test.py`.
 
-**Cost.** None.
+**Cost.** One more reading of `/proc` for each run.

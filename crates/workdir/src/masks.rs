@@ -15,7 +15,7 @@ use crate::index::Updates;
 use crate::scan::{Found, Wanted};
 use crate::sealed::{seal, unseal};
 use crate::stage::Candidate;
-use crate::tree::{Local, split};
+use crate::tree::{GITIGNORE, Local, split};
 use crate::volumes::{Place, Volume, Volumes};
 use crate::{Home, Skipped, WorkingCopy, linux};
 
@@ -26,6 +26,7 @@ const HIDDEN: &str =
 pub const MOUNTED: &str =
     "a mount hides it or keeps it from being replaced, as in a sandbox; sync outside that";
 const UNMOUNTED: &str = "it is as it was before a mount came and went; put it back with `ogv sync --discard PATH`, remove it if it is new, or to land a file as it is here, name that file in `ogv land`";
+const UNRULED: &str = "a mount hides a .gitignore that may ignore it; to land it, name it in `ogv land`";
 const CARRIED: &str =
     "it may have been moved to where a mount hides it; land outside the sandbox, or to delete it, name it";
 
@@ -123,7 +124,8 @@ impl WorkingCopy {
         let new = || found.new.par_iter().chain(&found.secrets).map(|it| &it.0);
         let mut tops = BTreeSet::new();
         for top in new().filter_map(|path| self.unseen_top(&volumes, path)).collect::<BTreeSet<_>>() {
-            tops.extend((carried.contains(&top) || self.index.has(&top)?).then_some(top));
+            let is_mask = carried.contains(&top) || self.index.has(&top)? || self.tree.look(&top)?.is_some();
+            tops.extend(is_mask.then_some(top));
         }
         // A new file has an entry of its own if it was found there as a volume came or went.
         let mask_of_new = |path: &RepoPath| match self.seen.0.contains_key(path) {
@@ -139,11 +141,19 @@ impl WorkingCopy {
             let moved = || moved_in.contains(split(path).1).then(|| path.clone());
             (path, mask_of(path).or_else(|| Some((self.left_behind(path, &names).or_else(moved)?, CARRIED))))
         });
-        let masked: FxHashMap<RepoPath, (RepoPath, &str)> = missing
+        let mut masked: FxHashMap<RepoPath, (RepoPath, &str)> = missing
             .chain(found.modified.par_iter().map(|it| (&it.0, mask_of(&it.0))))
             .chain(new)
             .filter_map(|(path, mask)| Some((path.clone(), mask.filter(|_| !is_named.contains(path))?)))
             .collect();
+        let unread = masked.keys().chain(found.skipped.iter().map(|it| &it.path));
+        let unread = unread.filter(|it| split(it).1 == GITIGNORE).cloned();
+        let unruled = Vec::from_iter(self.index.get(unread)?.keys().map(|it| split(it).0));
+        for (path, _) in found.new.iter().filter(|it| unruled.iter().any(|top| it.0.is_within(top))) {
+            if !is_named.contains(path) {
+                masked.entry(path.clone()).or_insert((path.clone(), UNRULED));
+            }
+        }
         if masked.is_empty() {
             return Ok(());
         }

@@ -44,6 +44,14 @@ with mounted("stubs", "stubs"), mounted("conf", "conf"):
     lands("a named delete", {"stubs/b": None}, "stubs/b")
 (work / "stubs/b").unlink()
 
+put(work / ".gitignore", "/local\n"), put(work / "local", "private\n"), put(work / "settings", "")
+lands("a rule", {".gitignore": "/local\n"}, ".gitignore")
+with mounted("settings", "conf"):
+    lands("an untracked file that is a mount", {})
+    with mounted(".gitignore", os.devnull):
+        lands("a hidden rule", {})
+(work / "settings").unlink()
+
 with mounted("ro", "work/ro"):
     (work / "ro/a").unlink()
     lands("a directory that is mounted on itself", {"ro/a": None})

@@ -330,9 +330,7 @@ impl<'a> Tester<'a> {
             }
             let end = keeper.wait().await?;
             self.keepers.borrow_mut().retain(|it| *it != id);
-            if !end.success() {
-                self.kill_orphans(began)?;
-            }
+            self.kill_orphans(began)?;
             timeout(DRAINING, reading).await.ok();
             (ended, end)
         };
@@ -362,7 +360,7 @@ impl<'a> Tester<'a> {
         Ok(Some(Failure { why, status }))
     }
 
-    /// A test can kill its keeper. All that it has started is then this process's, and in another session.
+    /// A test can kill or hamper its keeper. All that it has started is then this process's, and in another session.
     fn kill_orphans(&self, since: u64) -> io::Result<()> {
         let (session, keepers) =
             (Process::of(process::getpid()).and_then(|it| it.session), self.keepers.borrow());

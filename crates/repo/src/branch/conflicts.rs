@@ -117,7 +117,10 @@ impl Snapshot {
     }
 
     pub(super) async fn report_contest(&self, contest: &Contest, has_sides: bool) -> Result<Conflict> {
-        let (parties, path, view) = (contest.parties(), contest.path(), contest.file.view.as_ref());
+        let (parties, path) = (contest.parties(), contest.path());
+        // A merge starts from the file that the tree has at this path.
+        let view =
+            contest.occupants.iter().find(|it| it.last_entry.path == path).or(contest.file.view.as_ref());
         let ops = parties.iter().filter(|_| has_sides).map(|it| it.source.edit.op).collect();
         let grants = Vec::from_iter(parties.iter().map(|it| it.source.author));
         let (authors, operations) = futures::try_join!(self.authors(grants), self.by_id(ops))?;

@@ -310,3 +310,13 @@ def test_a_watch_does_not_call_a_held_change_a_change(ada, bob, path, here):
     update = next(bob.watch(here, after=before))
     assert [(it.after.path, [by.op for by in it.ops]) for it in update.changed] == [(path, [hers.op])]
     assert [conflict.id for conflict in update.conflicts] == held.conflicts
+
+
+def test_a_diff_has_a_deleted_file_before_the_one_that_took_its_path(here, ada):
+    paths = [f"{here}/{n:02}" for n in range(16)]
+    token = [ada.land(ogv.create(it, "old\n"), message="Add") for it in paths][-1].token
+    for path in paths:
+        ada.land(ada.read(path).delete(), message="Delete")
+        ada.land(ogv.create(path, "new\n"), message="Add again")
+    sides = [(it.before and it.before.path, it.after and it.after.path) for it in ada.diff(token, path=here)]
+    assert sides == [pair for it in paths for pair in ((it, None), (None, it))]

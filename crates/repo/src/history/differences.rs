@@ -71,8 +71,9 @@ impl Snapshot {
             }
             (before, after) => before != after,
         }));
+        // A deleted file comes before the one that has taken its path, or their patches would not apply in turn.
         files.sort_by_cached_key(|file| {
-            file.after.as_ref().or(file.before.as_ref()).map(|it| it.0.path.clone())
+            (file.after.as_ref().or(file.before.as_ref()).map(|it| it.0.path.clone()), file.after.is_some())
         });
         Ok(files)
     }

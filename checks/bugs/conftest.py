@@ -5,6 +5,7 @@ import os
 import subprocess
 import sys
 import tempfile
+from pathlib import Path
 
 import pytest
 
@@ -36,6 +37,14 @@ def build(config, name):
     return os.path.abspath(config.rootpath / os.environ.get(name, BUILDS[name]))
 
 
+def ticks():
+    """How long the host of a virtual machine has kept this process's cores waiting, and their whole time."""
+    own = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+    rows = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
+    rows = [list(map(int, row[1:9])) for row in rows if row[0] in own]
+    return sum(row[-1] for row in rows), sum(map(sum, rows))
+
+
 class ScriptTest(pytest.Item):
     def __init__(self, **options):
         super().__init__(**options)
@@ -52,6 +61,7 @@ class ScriptTest(pytest.Item):
         builds = {name: build(self.config, name) for name in BUILDS}
         program = ["bash"] if self.path.suffix == ".sh" else [builds["PYTHON"], "-B", "-u"]
         others = {name: value for name, value in os.environ.items() if not name.startswith("OGV_")}
+        before = ticks()
         with tempfile.TemporaryDirectory(prefix="ogv-") as scratch, tempfile.TemporaryFile() as output:
             os.chmod(scratch, 0o755)  # Some scripts act as a second user.
             try:
@@ -70,6 +80,9 @@ class ScriptTest(pytest.Item):
             output.seek(0)
             said = output.read().decode(errors="replace")
         print(said[-10_000:])
+        if self.script.runs_alone:
+            stolen, whole = (now - then for now, then in zip(ticks(), before))
+            print(f"The host took {stolen / whole:.1%} of its cores' time.")
         # Python and the shell also exit with 1 on a mistake in the script.
         is_verdict = "unbound variable" not in said if self.path.suffix == ".sh" else "WRONG:" in said
         if status == 1 and is_verdict and "Traceback" not in said[-10_000:]:

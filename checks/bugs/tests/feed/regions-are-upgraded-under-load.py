@@ -1,13 +1,15 @@
 # Runs alone: it measures a load.
 """Six nodes in three regions, at half of the rate that they hold, go through the manual's steps of an upgrade, and one step back.
 
-One build plays both releases. Right: nothing that was acknowledged is lost, no call fails, no answer is wrong, no landing waits
-over 5 s, and `cluster status` names each next step. Once no region has its release, a client is told so at once.
+Right: nothing that was acknowledged is lost, no call fails, no answer is wrong, no landing waits over 5 s, and `cluster status`
+names each next step. Once no region has its release, a client is told so at once.
+One build plays both releases, unless NEXT names the `ogv` of a later one. OGV and PYTHON are then those of the earlier.
 """
 
 from clusterlab import *
 
-OLD, NEW = {"OGV_TEST_NEXT_RELEASE": ""}, {"OGV_TEST_NEXT_RELEASE": "1"}
+OLD = {}
+NEW = {"binary": os.environ["NEXT"]} if "NEXT" in os.environ else {"env": {"OGV_TEST_NEXT_RELEASE": "1"}}
 LOAD, SECONDS = ("bench", "--files", "1000"), 6
 # The search allows the slowest landings 100 ms more than the usual one, which far regions miss at any rate.
 near = Cluster("--nodes", "6", name="near")
@@ -22,7 +24,7 @@ left_behind = c.client("old")
 
 
 def status():
-    return cli("cluster", "status", c.dir, env=nodes["east"], check=False) or {}
+    return cli("cluster", "status", c.dir, check=False, **nodes["east"]) or {}
 
 
 def is_ready():
@@ -33,7 +35,7 @@ def restart(region, release):
     c.kill(*(name for name, node in c.nodes.items() if node["region"] == region))
     nodes[region] = release
     time.sleep(1)
-    c.up(env=release)
+    c.up(**release)
 
 
 def under_load(step, new_clients, then):
@@ -45,7 +47,7 @@ def under_load(step, new_clients, then):
 
         def load(region, options=options):
             own = "--region", region, "--url", urls[region], "--acknowledged", ROOT / f"{region}.acks"
-            return run(*LOAD, *options, *own, env=NEW if region in new_clients else OLD)
+            return run(*LOAD, *options, *own, **(NEW if region in new_clients else OLD))
 
         with ThreadPoolExecutor(3) as pool:
             reports = pool.map(load, urls)
@@ -68,10 +70,10 @@ under_load(lambda: restart("east", NEW), [], "upgrade the clients in east")
 under_load(lambda: restart("north", NEW), ["east"], "upgrade the remaining clients")
 under_load(lambda: restart("north", OLD), ["east"], "upgrade the clients in east")
 under_load(lambda: restart("north", NEW), ["east"], "upgrade the remaining clients")
-under_load(lambda: (restart("west", NEW), cli("cluster", "upgrade", c.dir, env=NEW)), urls, "nothing")
+under_load(lambda: (restart("west", NEW), cli("cluster", "upgrade", c.dir, **NEW)), urls, "nothing")
 
-found = run("bench", "--find", *ROOT.glob("*.acks"), "--url", everywhere, env=NEW)
-verified = run("verify", "--every-region", "--url", everywhere, env=NEW)
+found = run("bench", "--find", *ROOT.glob("*.acks"), "--url", everywhere, **NEW)
+verified = run("verify", "--every-region", "--url", everywhere, **NEW)
 try:
     refusals = [left_behind.latest()]
 except ogv.Error as error:

@@ -183,6 +183,19 @@ class Cluster:
         return tracer
 
 
+def slowing_syncs(flag, milliseconds):
+    """The variables with which a node's syncs take so much longer while `flag` exists. A tracer would stop every other call too."""
+    source = f"""
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        static void nap(void) {{ if (!access("{flag}", F_OK)) usleep({milliseconds} * 1000); }}
+        int fsync(int file) {{ nap(); return syscall(SYS_fsync, file); }}
+        int fdatasync(int file) {{ nap(); return syscall(SYS_fdatasync, file); }}
+    """
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", f"{flag}.so", "-xc", "-"], input=source, text=True, check=True)
+    return {"LD_PRELOAD": f"{flag}.so"}
+
+
 def let_views_commit(folder):
     """A view that has changed is committed every 10 s. That ends with a new list of its runs, and a busy disk delays it."""
     newest = lambda data, pattern: max((it.stat().st_mtime for it in data.glob(pattern)), default=0)

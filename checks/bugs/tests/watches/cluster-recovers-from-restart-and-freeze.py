@@ -22,7 +22,11 @@ import time
 OGV, ONE_REGION, PYTHON = os.environ["OGV"], "restart" in sys.argv[1:], "python" in sys.argv[1:]
 cores = min(14, len(os.sched_getaffinity(0)))
 count = int(os.environ.get("NODES") or (3 if ONE_REGION else 12 if cores >= 12 else 6))
-rate = int(os.environ.get("RATE", 110 * cores))
+SPIN = "import time\nend = time.monotonic() + 3\nwhile time.monotonic() < end: pass\nprint(time.process_time() / 3)"
+# A host that takes time from its guest leaves fewer cores than it shows, and the load would be no third of what holds.
+spinners = [subprocess.Popen([sys.executable, "-c", SPIN], stdout=subprocess.PIPE) for _ in os.sched_getaffinity(0)]
+given = sum(float(it.communicate()[0]) for it in spinners)
+rate = int(os.environ.get("RATE", 110 * min(cores, round(given))))
 clients = os.environ.get("CLIENTS", max(64, rate * 314 // 1000) if PYTHON else 2500)
 SECONDS, BEFORE, AFTER = 75, slice(2, 10), slice(58, 75)
 root = tempfile.mkdtemp(prefix="collapse")
@@ -120,7 +124,7 @@ if rate_before < 0.9 * rate or p99_before > 1500:
     give_up(f"{rate} a second did not hold before the faults; set a lower RATE")
 is_right = rate_after >= 0.95 * rate and p99_after <= 2 * p99_before + 200 and not result["wrong"]
 print(
-    f"{'ok' if is_right else 'VIOLATION'}: {count} nodes, {rate} offered. Before the faults {rate_before:.0f} a second,"
+    f"{'right' if is_right else 'WRONG'}: {count} nodes, {rate} offered. Before the faults {rate_before:.0f} a second,"
     f" p99 {p99_before:.0f} ms; long after them {rate_after:.0f} a second, p99 {p99_after:.0f} ms"
 )
 sys.exit(not is_right)

@@ -1,4 +1,4 @@
-# Runs alone: a trial of its change must take under a second.
+# Runs alone: its node must apply an attempt of its change within 1.5 s.
 """A wide change that may be made again lands, although one of its files is busy.
 
 One node, and no fault. Bob raises a counter five times a second. Ada lands, with `remake`, a change to it and 40,000 other files.

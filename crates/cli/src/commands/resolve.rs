@@ -2,6 +2,7 @@ use std::io::Write;
 
 use anyhow::{Result, bail};
 use ogv_client::{Grain, Remedy, Resolver, Rule};
+use ogv_core::fail;
 use serde_json::json;
 
 use crate::context::Context;
@@ -9,6 +10,9 @@ use crate::failure::is_closed_pipe;
 use crate::merge_tool;
 use crate::options::{LabelArgs, MainArgs};
 use crate::output::{Safe, style, to_stderr};
+
+/// With `--once`, so many rounds in a row may be overtaken by other work.
+const TRIES: usize = 10;
 
 /// Decide routine conflicts, by a rule for each path
 ///
@@ -54,7 +58,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     args.main.require("resolve", cx)?;
     let (mut resolver, mut decisions, mut failure) = (Resolver::new(&client, args.rules), 0_u64, None);
     let mut stopped = std::pin::pin!(tokio::signal::ctrl_c());
-    let mut open = 0;
+    let (mut open, mut fruitless) = (0, 0);
     loop {
         let look = async { if args.once { resolver.round().await } else { resolver.next_round().await } };
         let round = tokio::select! {
@@ -84,9 +88,14 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         // A reader who has heard enough does not end work that has an end.
         tell()
             .or_else(|failure| if args.once && is_closed_pipe(&failure) { Ok(()) } else { Err(failure) })?;
-        if args.once && round.landed.is_empty() {
-            failure.map_or(Ok(()), Err)?;
-            break;
+        fruitless = if round.landed.is_empty() { fruitless + 1 } else { 0 };
+        match round.overtaken.first() {
+            _ if !args.once || fruitless == 0 => {}
+            Some(_) if fruitless < TRIES => {}
+            Some(path) => {
+                fail!(Unavailable, "{path:?} changed each time that it was decided"; "run this again")
+            }
+            None => break failure.map_or(Ok(()), Err)?,
         }
     }
     cx.print(&json!({"decisions": decisions, "open": open, "token": client.token().to_string()}), |out| {

@@ -29,6 +29,8 @@ pub struct Round {
     pub landed: Vec<(RepoPath, Landed)>,
     /// Files that could not be read or decided, and why.
     pub failed: Vec<(RepoPath, Error)>,
+    /// Files that changed while they were decided, so that nothing was saved. A later round tries them again.
+    pub overtaken: Vec<RepoPath>,
     /// Conflicts that were open when the bot last listed them, under any rule or none.
     pub open: u64,
 }
@@ -159,7 +161,9 @@ impl Resolver {
             self.unfinished.insert(file, path.clone());
         }
         match outcome {
-            Ok(landed) => round.landed.extend(landed.filter(|it| it.saved).map(|landed| (path, landed))),
+            Ok(Some(landed)) if landed.saved => round.landed.push((path, landed)),
+            Ok(Some(_)) => round.overtaken.push(path),
+            Ok(None) => {}
             Err(error) => round.failed.push((path, error)),
         }
     }

@@ -39,6 +39,12 @@ A model grouped them by the cause that each case's page states. The groups were 
 | [The web page](causes/web-page.md) | What the page showed, and what it forgot |
 | [Checks](causes/checks.md) | Excuses that also let wrong answers pass, and scenes that rested on timing |
 
+## Version 0.7
+
+| Page | About |
+|---|---|
+| [What 0.7 starts from](what-0.7-starts-from.md) | Which work after 0.6.0 was kept, and why six of its scripts had failed |
+
 ## Version 0.6
 
 | Page | About |

@@ -253,6 +253,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 
 ### Decisions
 
+- [A branch's conflict over a path starts a merge from the tree's file](a-branchs-conflict-over-a-path-shows-the-trees-file.md)
 - [A change of mode does not cost a file its path](a-change-of-mode-keeps-the-path.md)
 - [A change over a large directory can be kept](a-change-over-a-large-directory-can-be-kept.md)
 - [Keeping in a crowded conflict spares the lines beside it](a-crowded-keep-spares-lines-beside.md)
@@ -267,6 +268,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A kept change has a later move or delete of its new file](a-kept-change-has-later-names-of-its-new-file.md)
 - [A kept decision names what it drops](a-kept-decision-names-what-it-drops.md)
 - [A list needs no final newline](a-list-needs-no-final-newline.md)
+- [A merge by old and new drops no edit that is held elsewhere](a-merge-by-old-and-new-settles-its-own-edit.md)
 - [A merge by words keeps equal lines](a-merge-by-words-keeps-equal-lines.md)
 - [A merge does not double lines that a decision has placed](a-merge-does-not-double-placed-lines.md)
 - [A merge does not put an edit in a record that a diff mistook](a-merge-follows-a-swap-with-an-edit.md)
@@ -286,7 +288,9 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A side that is kept again is kept whole](a-side-that-is-kept-again-is-kept-whole.md)
 - [A splice beside a replace hits its own record](a-splice-beside-a-replace-hits-its-record.md)
 - [A splice stays outside a replacement](a-splice-stays-outside-a-replacement.md)
+- [A tool on a branch doubles no moved line](a-tool-on-a-branch-doubles-no-moved-line.md)
 - [A CRLF file that ends in a carriage return takes appends](a-trimmed-crlf-file-takes-appends.md)
+- [A merge by old and new takes no line out of the held edit's other function](a-typed-line-takes-no-held-lines-place.md)
 - [A typed merge keeps a held deletion beside it](a-typed-merge-keeps-a-deletion-beside-it.md)
 - [A typed merge takes no line from elsewhere](a-typed-merge-takes-no-line-from-elsewhere.md)
 - [Adopting a held change's files](adopting-a-held-changes-files.md)
@@ -365,7 +369,9 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [Merged files keep the edits that landed since the look](merged-files-keep-edits-since-the-look.md)
 - [`--mine` has a delete or a new file that is in the tree](mine-has-a-delete-in-the-tree.md)
 - [An outcome that is read during a decision is consistent](outcome-during-a-decision-is-consistent.md)
+- [Quoted conflict markers let no new ones through](quoted-markers-let-no-new-ones-through.md)
 - [Quoted rule works or is reported](quoted-rule-works-or-is-reported.md)
+- [`resolve --once` tries an overtaken decision again](resolve-once-tries-an-overtaken-decision-again.md)
 - [A second keep against one rival spares the first kept line](second-keep-against-one-rival-spares-the-first-kept-line.md)
 - [A second keep of a move swaps two other lines](second-keep-of-a-move-swaps-no-lines.md)
 - [A second keep spares the first against a removal](second-keep-spares-the-first-against-a-removal.md)
@@ -533,16 +539,19 @@ This list is for searching. To read, start with [the causes in each area](../REA
 ### Clients
 
 - [A change in flight is left to its own program](a-change-in-flight-is-left-to-its-program.md)
+- [A diff has a deleted file before the one that took its path](a-deleted-file-comes-before-its-successor.md)
 - [A dropped change is not reported as in the tree](a-dropped-change-is-held.md)
 - [A dry run sees a taken path and a moved directory](a-dry-run-sees-taken-paths.md)
 - [A failed command names what it has landed](a-failure-names-what-it-landed.md)
 - [A file's token is not newer than its text](a-files-token-is-not-newer-than-its-text.md)
+- [A merge against a delete reverts nothing that was never shown](a-merge-against-a-delete-spares-unseen-lines.md)
 - [A move is not lost beside a write](a-move-is-not-lost-beside-a-write.md)
 - [An asynchronous watch delivers however often it is polled](a-polled-watch-delivers.md)
 - [Renaming a word finds it beside any punctuation](a-rename-finds-every-word.md)
 - [A repeat is answered after other calls have confirmed it](a-repeat-is-answered-after-other-calls.md)
 - [A stranger at one address does not stop a client](a-stranger-at-one-address.md)
 - [An edit of a file that waits for its path is held](an-edit-of-a-file-without-a-path-is-held.md)
+- [An MCP merge garbles no byte of a held edit](an-mcp-merge-garbles-no-held-byte.md)
 - [An unconfirmed request does not answer a different one](an-old-request-does-not-answer-a-new-one.md)
 - [An outcome that could not be read is not called landed](an-unknown-outcome-is-not-landed.md)
 - [A branch that is read at a tag lands nothing on main](branch-read-at-a-tag-lands-nothing-on-main.md)
@@ -1319,8 +1328,10 @@ This list is for searching. To read, start with [the causes in each area](../REA
 
 - [The checks excuse less](checks-excuse-less.md)
 - [A drop of a waiting file keeps an edit that it had not seen](drop-of-a-waiting-file-keeps-an-unseen-edit.md)
+- [A script waited for the alarm of a loss that had not happened](heirs-that-had-their-packs-again.md)
 - [The history check allows only its two open cases](history-check-allows-only-two-cases.md)
 - [The history check has fewer excuses](history-check-has-fewer-excuses.md)
+- [Three loads failed on a host that took much of their time](loads-on-a-host-that-takes-time.md)
 - [A proxied cluster starts on busy cores](proxied-cluster-starts-on-busy-cores.md)
 - [Python's tests end, and may be expected to fail](python-tests-end.md)
 - [Random decisions through the command line](random-decisions.md)

@@ -1,7 +1,7 @@
 """Ada changes a line, and Bob another. Cy rewrites Bob's. A commit of Git's changes both lines, and is held.
 Wrong: the conflict names only one of Ada and Cy. Right: each finds it under `--mine`. `CONTROL=1` leaves Bob out."""
 
-# Known issue: If an imported commit clashes with two authors' lines, and one of them had rewritten a third author's, `conflicts --mine` shows it to only one. After an import, list all conflicts. [broken promise]
+# Known issue: If an imported commit clashes with two authors' lines, and one of them had rewritten a third author's, `conflicts --mine` shows it to only one. After an import, list all conflicts. [wrong answer]
 
 from single import *
 

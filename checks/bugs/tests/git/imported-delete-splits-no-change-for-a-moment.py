@@ -2,7 +2,7 @@
 Wrong: a cut that has both, as any reader's may, has only half of her change. The delay is tuned until the two meet.
 Right: her change is in the tree whole or held whole. `CONTROL=1` lets each import end first."""
 
-# Known issue: If a Git import deletes a file just as another region changes it with other files, readers see half of that change for a few round trips. If the import's node dies then, it stays so: decide the conflict. [broken promise, race]
+# Known issue: If a Git import deletes a file just as another region changes it with other files, readers see half of that change for a few round trips. If the import's node dies then, it stays so: decide the conflict. [wrong answer, race]
 
 import functools
 

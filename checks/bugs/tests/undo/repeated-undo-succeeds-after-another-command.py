@@ -1,4 +1,4 @@
-# Known issue: If an `undo` exits with status 75, and you run another undo before you repeat it, the repeat fails although the first try was saved. Check with `ogv log`. [broken promise]
+# Known issue: If an `undo` exits with status 75, and you run another undo before you repeat it, the repeat fails although the first try was saved. Check with `ogv log`. [wrong answer]
 """The answer to `ogv undo` is lost, so it exits with 75. Another script of that user undoes something else. Then the first is repeated.
 Wrong: "nothing is left to undo". Right: "If its first try was saved after all, the second succeeds". With CONTROL=1 nothing comes between."""
 

@@ -2,7 +2,7 @@
 Wrong: the undo is refused, yet opens a conflict with a copy of Bob's change. Right: a refused undo leaves no conflict.
 `CONTROL=1` makes the rule first."""
 
-# Known issue: If someone protects a path while you undo a decision, the undo can be refused and still open a conflict. Drop its held edit. [broken promise]
+# Known issue: If someone protects a path while you undo a decision, the undo can be refused and still open a conflict. Drop its held edit. [wrong answer]
 
 from desk import create, tree
 from wires import *

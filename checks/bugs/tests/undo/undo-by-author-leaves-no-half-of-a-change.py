@@ -2,7 +2,7 @@
 Wrong: it succeeds, and the rename is out of one file and in the other. `undo OP` refuses just that, and concepts.md
 promises "whole or not at all". Right: both files have the rename, or neither. CONTROL=1: B changes another line."""
 
-# Known issue: If you run `undo --author`, and someone has rewritten a line of a change to several files, only part of that change is taken back. Read the result's `left`, and mend the rest by hand. [broken promise]
+# Known issue: If you run `undo --author`, and someone has rewritten a line of a change to several files, only part of that change is taken back. Read the result's `left`, and mend the rest by hand. [wrong answer]
 
 from story import *
 

@@ -4,7 +4,7 @@ Wrong: Bob's file stays behind, alone in the directory that has gone. Right: it 
 The same holds on a branch. CONTROL=1 leaves the clock alone.
 """
 
-# Known issue: If a wrong clock dated a directory's move ahead, and you undo it after that date, newer files stay behind. Move them back by hand. [broken promise]
+# Known issue: If a wrong clock dated a directory's move ahead, and you undo it after that date, newer files stay behind. Move them back by hand. [wrong answer]
 
 from clocklab import *
 

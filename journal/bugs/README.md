@@ -253,6 +253,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 
 ### Decisions
 
+- [A bot lands no third of a lock file](a-bot-lands-no-third-of-a-lock-file.md)
 - [A branch's conflict over a path starts a merge from the tree's file](a-branchs-conflict-over-a-path-shows-the-trees-file.md)
 - [A change of mode does not cost a file its path](a-change-of-mode-keeps-the-path.md)
 - [A change over a large directory can be kept](a-change-over-a-large-directory-can-be-kept.md)
@@ -610,6 +611,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [An MCP write replaces another file at its path](mcp-write-spares-another-file-at-its-path.md)
 - [A write of a deleted file was said to leave everything as it is](mcp-write-that-differs-from-the-tree-is-not-called-idle.md)
 - [MCP conversations do not erase each other's writes](mcp-writes-do-not-erase-each-other.md)
+- [One bare newline does not change how MCP edits a CRLF file](one-bare-newline-in-a-crlf-file.md)
 - [`/v1/outcome` answers at the cut that it is given](outcome-at-a-cut.md)
 - [A refused land with `each_file` saves nothing](refused-each-file-land-saves-nothing.md)
 - [A removal that is merged at a moved place is not called dropped](removal-merged-at-a-moved-place-is-not-called-dropped.md)

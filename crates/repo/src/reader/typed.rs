@@ -5,6 +5,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use encoding_rs::{BIG5, EUC_KR, Encoding, GBK, SHIFT_JIS};
+use memchr::memmem::find_iter;
+use memchr::{memchr, memrchr};
 use ogv_core::{FileView, Mode, Result, fail, split_lines};
 use ogv_edit::{BYTE_ORDER_MARK, diff_lines, is_binary};
 
@@ -30,9 +32,9 @@ pub fn require_text(view: &FileView) -> Result<()> {
     Ok(())
 }
 
-/// Models write `\n`, also for a file in which every line ends in `\r\n`.
+/// Models write `\n`, also among lines that end in `\r\n`.
 pub fn replacement(known: &[u8], old: String, new: String) -> [Bytes; 2] {
-    let converts = is_crlf(known) && !old.contains('\r') && !new.contains('\r');
+    let converts = !old.contains('\r') && !new.contains('\r') && is_among_crlf(known, &old);
     [old, new].map(|text| if converts { text.replace('\n', "\r\n") } else { text }.into())
 }
 
@@ -48,15 +50,34 @@ pub fn rewrite(known: &[u8], mut content: String) -> Bytes {
         return content.replace('\n', "\r\n").into();
     }
     let (old, new) = (Vec::from_iter(split_lines(known)), Vec::from_iter(split_lines(content.as_bytes())));
-    let plain =
-        old.iter().flat_map(|line| line.strip_suffix(b"\r\n").map_or([*line, b""], |text| [text, b"\n"]));
     let (mut lines, mut done): (Vec<&[u8]>, _) = (Vec::new(), 0);
-    for change in diff_lines(&Vec::from_iter(plain).concat(), content.as_bytes()) {
+    for change in diff_lines(&plain(known), content.as_bytes()) {
         lines.extend(old[done..change.before.start].iter().chain(&new[change.after]));
         done = change.before.end;
     }
     lines.extend(&old[done..]);
     lines.concat().into()
+}
+
+/// Whether each place of `old`, which has plain newlines, is in lines that end in `\r\n`.
+fn is_among_crlf(known: &[u8], old: &str) -> bool {
+    if !known.contains(&b'\r') || is_crlf(known) {
+        return is_crlf(known);
+    }
+    let sought = old.replace('\n', "\r\n");
+    // The last line may have no ending, and then goes by the one above.
+    let has_crlf = |&at: &usize| {
+        let end = memchr(b'\n', &known[at..]).map(|it| at + it).or_else(|| memrchr(b'\n', known));
+        end.is_some_and(|end| known[..end].ends_with(b"\r"))
+    };
+    find_iter(known, &sought).filter(has_crlf).count() == find_iter(&plain(known), old).count()
+}
+
+/// With `\n` for each `\r\n`.
+fn plain(text: &[u8]) -> Vec<u8> {
+    let parts =
+        split_lines(text).flat_map(|line| line.strip_suffix(b"\r\n").map_or([line, b""], |it| [it, b"\n"]));
+    Vec::from_iter(parts).concat()
 }
 
 fn is_crlf(text: &[u8]) -> bool {
@@ -97,7 +118,7 @@ pub fn keep_characters(known: &[u8], wish: &Wish) -> Result<()> {
     if str::from_utf8(known).is_ok() {
         return Ok(());
     }
-    let places = memchr::memmem::find_iter(known, old).map(|at| at..at + old.len());
+    let places = find_iter(known, old).map(|at| at..at + old.len());
     let places =
         Vec::from_iter(places.filter(|at| matches!(wish, Wish::Replace { .. }) || is_word(known, at)));
     // What is quoted only to find the place stays as it is.

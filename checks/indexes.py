@@ -34,11 +34,11 @@ def under_headings(lines: dict[str, list[str]], areas: Iterable[str]) -> str:
     return "".join(f"\n### {area}\n\n" + "".join(lines[area]) for area in areas if area in lines) + "\n"
 
 
-def issues(to_top: str, harms: list[str] = HARMS) -> list[tuple[str, str]]:
+def issues(to_top: str) -> list[tuple[str, str]]:
     """Each one's area and line, worst first. Scripts that have the same mark share a line."""
     tests: dict[tuple[str, str, str], list[str]] = {}
     for script in all_scripts():
-        if script.issue and script.issue.harm in harms:
+        if script.issue:
             issue = AREAS[script.path.parent.name], script.issue.harm, script.issue.text
             tests.setdefault(issue, []).append(f"[test]({to_top}{script.path.relative_to(TOP)})")
     return [
@@ -47,9 +47,8 @@ def issues(to_top: str, harms: list[str] = HARMS) -> list[tuple[str, str]]:
     ]
 
 
-def the_worst() -> str:
-    lines = "".join(line for _, line in issues("", ["lost work", "wrong answer", "security"]))
-    return "\n" + (lines or "There is none at present.\n") + "\n"
+def worst_first() -> str:
+    return "\n" + "".join(line for _, line in issues("")) + "\n"
 
 
 def known_issues() -> str:
@@ -87,7 +86,7 @@ def journal_of_bugs() -> str:
 
 
 LISTS = {
-    "README.md": the_worst,
+    "README.md": worst_first,
     "docs/known-issues.md": known_issues,
     "docs/promises.md": verdicts,
     "journal/bugs/README.md": journal_of_bugs,

@@ -1,4 +1,4 @@
-# Known issue: If you list a directory's conflicts at a tag or token from before the nodes' last restart, each held change there costs a look at every file that has had a conflict since: a minute for a thousand. List all conflicts, and pick by path. [broken promise]
+# Known issue: If you list a directory's conflicts at a tag or token from before the nodes' last restart, each held change there costs a look at every file that has had a conflict since: a minute for a thousand. List all conflicts, and pick by path. [broken promise, race]
 """Input: one node. `app` has 200 held changes to two files, and a tag is made. Then 1,000 files elsewhere each have a conflict,
 which is decided, and the node is restarted. A program lists the conflicts of `app` at the tag.
 Right: a read at a tag is answered at any time (concepts), and the cluster returns to its pace after a fault (operating). So the

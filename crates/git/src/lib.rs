@@ -14,6 +14,6 @@ pub use checkout::{Checkout, is_working_tree, rule_files};
 pub use export::{Branches, Branching, Export, Exported, Mirror, Tagging, Tags, export};
 pub use gix::ObjectId;
 pub use import::{Import, Imported, import};
-pub use push::{Local, Push, Pushed, Pusher, Refusal, Rejection};
+pub use push::{Local, Push, Pushed, Pusher, Refusal, Rejection, unquoted};
 pub use record::{Record, records, token_of};
 pub use source::{Change, Changes, Commit, Git, Person, Refused, Version};

@@ -1,11 +1,11 @@
 //! Sees a plain `mv` in a missing file and a new one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use ogv_client::Client;
 use ogv_core::api::Content;
 use ogv_core::{DirectoryMove, FileId, Mode, RepoPath, Result, limits};
-use ogv_edit::{Sketch, pair_moves};
+use ogv_edit::{Sketch, directory_moves, pair_moves};
 use rayon::prelude::*;
 use rustc_hash::FxHashSet;
 
@@ -44,21 +44,6 @@ fn comparable(tree: &Tree, files: &[Change]) -> Option<[Vec<usize>; 2]> {
     sides.iter().all(|side| !side.is_empty()).then_some(sides)
 }
 
-/// For each directory that these moves, of (from, to), bring files to: the directories that they bring them from.
-pub fn directories(moves: &[[&RepoPath; 2]]) -> BTreeMap<RepoPath, BTreeSet<RepoPath>> {
-    let mut origins = BTreeMap::<_, BTreeSet<_>>::new();
-    for [from, to] in moves {
-        let (mut from, mut to) = ((*from).clone(), (*to).clone());
-        while !from.0.is_empty() && split(&from).1 == split(&to).1 {
-            (from, to) = (split(&from).0, split(&to).0);
-            if !origins.entry(to.clone()).or_default().insert(from.clone()) {
-                break;
-            }
-        }
-    }
-    origins
-}
-
 impl WorkingCopy {
     /// The directories that `changes` move as a whole, so that a file which someone adds to one meanwhile is not left
     /// behind. `scopes` are those that the changes were chosen by.
@@ -71,34 +56,13 @@ impl WorkingCopy {
             .iter()
             .filter_map(|it| Some([&it.was.as_ref()?.entry.path, &it.now.as_ref()?.entry.path]));
         let moves = Vec::from_iter(ends.filter(|[from, to]| from != to));
-        let mut targets = BTreeMap::<RepoPath, Vec<RepoPath>>::new();
-        for (to, origins) in directories(&moves) {
-            origins.into_iter().for_each(|from| targets.entry(from).or_default().push(to.clone()));
-        }
         let chosen = BTreeSet::from_iter(changes.iter().flat_map(|it| &it.was).map(|was| was.tracked.file));
-        let mut moved = BTreeMap::<RepoPath, RepoPath>::new();
-        for (from, targets) in targets {
-            let is_implied = |above: RepoPath| {
-                moved
-                    .get(&above)
-                    .is_some_and(|to| *targets[0].0 == [&to.0, &from.0[above.0.len()..]].concat())
-            };
-            let is_chosen =
-                scopes.is_empty() || scopes.iter().any(|it| from.is_within(it) || targets[0].is_within(it));
-            if let [to] = &targets[..]
-                && !from.0.is_empty()
-                && !to.0.is_empty()
-                && !to.is_within(&from)
-                && is_chosen
-                && self.state.covers(&from)
-                && !from.directories().any(is_implied)
-                && self.tree.directory(&from, false)?.is_none()
-                && self.files_from(&from)?.is_subset(&chosen)
-            {
-                moved.insert(from, to.clone());
-            }
-        }
-        Ok(moved.into_iter().map(|(from, to)| DirectoryMove { from, to }).collect())
+        directory_moves(&moves, |from, to| {
+            Ok((scopes.is_empty() || scopes.iter().any(|it| from.is_within(it) || to.is_within(it)))
+                && self.state.covers(from)
+                && self.tree.directory(from, false)?.is_none()
+                && self.files_from(from)?.is_subset(&chosen))
+        })
     }
 
     /// The files that the tree has in `directory`, as far as this copy knows.

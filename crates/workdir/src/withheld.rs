@@ -9,6 +9,7 @@ use bytes::Bytes;
 use ogv_core::api::Content;
 use ogv_core::{Hash, RepoPath, Result};
 
+use crate::WorkingCopy;
 use crate::changes::{Change, Was};
 use crate::ignores::Ignores;
 use crate::index::Updates;
@@ -16,7 +17,6 @@ use crate::loose_ends::{Why, Withheld};
 use crate::scan::{Found, Wanted};
 use crate::stamp::DiskTime;
 use crate::tree::{GITIGNORE, join, split};
-use crate::{WorkingCopy, moves};
 
 impl WorkingCopy {
     pub(crate) fn withhold(&mut self, paths: impl IntoIterator<Item = RepoPath>, why: Why) -> Result<()> {
@@ -93,7 +93,7 @@ impl WorkingCopy {
         let arrived = Vec::from_iter(
             departed.iter().filter_map(|(&from, it)| Some([from, &it.now.as_ref()?.entry.path])),
         );
-        let origins = moves::directories(&arrived);
+        let origins = ogv_edit::directory_origins(&arrived);
 
         // Where each new file may have been, and the directory that it then left.
         let mut earlier = Vec::new();

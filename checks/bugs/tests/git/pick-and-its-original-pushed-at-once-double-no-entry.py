@@ -1,8 +1,6 @@
 """Eve cherry-picks Bob's commit, which adds an entry to a list. Both push to main at the same moment.
 Wrong: main gets the entry twice. Right: one push is refused."""
 
-# Known issue: If a cherry-pick and its original are pushed at the same moment, neither is refused, and a list gets their entry from each. Remove one. [broken promise, race]
-
 from concurrent.futures import ThreadPoolExecutor
 
 from pushing import *

@@ -23,10 +23,14 @@ use crate::{
     Body, Cut, Driver, Edit, EditId, Entry, FileId, Hash, OpId, Operation, PublicKey, RepoPath, Result, Span,
 };
 
-/// On each work of a push from Git, the id of its tip. Such work stands for all that its author has on the branch.
+/// On each work of a push from Git, the id of its tip. With what it rests on, it stands for all that its author has on the branch.
 pub const PUSH_LABEL: &str = "git.pushed";
-/// On one whose base has work of that branch, the number of the last such.
+/// On one that rests on work of that branch, the number of the last such.
 pub const KEPT_LABEL: &str = "git.kept";
+/// On one that goes on from an earlier push, the last work of that.
+pub const AFTER_LABEL: &str = "git.after";
+/// On one that takes the place of earlier pushes, the number of their first work.
+pub const REPLACING_LABEL: &str = "git.replacing";
 
 /// Something that is done under a branch's name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

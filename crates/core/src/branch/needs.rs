@@ -103,7 +103,9 @@ impl Need {
                 "ask an admin to run `ogv protect {from} {to}` with that rule's options, or `ogv protect {from} --off`"
             ),
             Need::FewerFiles { .. } => "delete some on this branch, and add those on another".into(),
-            Need::OnePush => format!("rebase onto main and push again, or run `ogv close {branch}`"),
+            Need::OnePush => {
+                format!("push again, after a rebase if main has one of them, or run `ogv close {branch}`")
+            }
             Need::MakesRoom { .. } => "see `ogv conflicts --branch main`, and decide that first".into(),
             Need::Approvals { .. } => {
                 format!("ask a reviewer who wrote none of it to run `ogv approve {branch}`")
@@ -171,7 +173,10 @@ impl fmt::Display for Need {
             }
             Need::FewerFiles { excess } => write!(out, "it adds {excess} more files than one merge can"),
             Need::OnePush => {
-                write!(out, "two pushes have crossed there, and main could get their commits twice")
+                write!(
+                    out,
+                    "two pushes have crossed there, or one was cut short, and main could get their commits twice"
+                )
             }
             Need::MakesRoom { path } => write!(out, "it makes room for a file that waits for {path:?}"),
             Need::Approvals { path, missing, stale } => {

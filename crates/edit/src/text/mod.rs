@@ -2,6 +2,7 @@
 
 pub(crate) mod chunk;
 pub(crate) mod diff;
+pub(crate) mod directories;
 pub(crate) mod line;
 pub(crate) mod line_set;
 pub(crate) mod line_starts;

@@ -6,6 +6,7 @@ mod follow;
 mod fsck;
 mod groups;
 mod merges;
+mod names;
 mod objects;
 mod others;
 mod pack;

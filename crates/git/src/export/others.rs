@@ -15,11 +15,13 @@ use ogv_core::{Body, Code, Hash, RepoPath, Result, Token, fail};
 
 use super::branch::Branch;
 use super::groups::co_authors;
+use super::names::mistaken;
 use super::parents::Imports;
 use super::tags::Line;
 use super::trailers::{FOR_MAIN, Origin, of_branch, origin};
 use super::trees::{arrivals, changes_attributes};
 use super::{Export, Writer, signature};
+use crate::push::has_rivals;
 use crate::source::Explain;
 
 const FOLLOWING: &str = "refs/branches/";
@@ -271,7 +273,10 @@ fn own(client: &Client, main: &Branch, commit: ObjectId, name: &str) -> Option<O
 /// From the tree that `old` reads.
 async fn fetch(exact: &Client, at: &BranchAt, old: &Client) -> Result<Fetched> {
     let new = exact.following(at.name())?;
-    if let Some(file) = new.branch_at().await?.changes().await?.iter().find(|it| it.conflict.is_some()) {
+    if has_rivals(at) {
+        fail!(Invalid, "two pushes have crossed there, or one is not finished");
+    } else if let Some(file) = new.branch_at().await?.changes().await?.iter().find(|it| it.conflict.is_some())
+    {
         fail!(Invalid, "it has a conflict in {:?}", file.path);
     }
     let changed = new.changed_from(old, RepoPath::default()).await?;
@@ -295,6 +300,10 @@ impl Writer<'_> {
         match last.map(|id| own(exact, self.branch, id, name)) {
             Some(None) => fail!(Invalid, "Git has another branch of that name"),
             _ if name == to.branch => fail!(Invalid, "the mirror has main under that name"),
+            _ if let Some(reason) = mistaken(self.git(), "refs/heads/", name) => fail!(Invalid, "{reason}"),
+            None if exact.live().tags().await?.iter().any(|it| it.tag.name == name) => {
+                fail!(Invalid, "a tag has that name, and one would hide the other")
+            }
             Some(Some(Origin { token, .. }))
                 if !exact.cut().await?.0.covers(&token.packs)
                     && exact.live().cut().await?.0.covers(&token.packs) =>
@@ -384,11 +393,17 @@ impl Writer<'_> {
         let mut messages =
             Vec::from_iter(works.iter().map(|it| it.message.trim()).filter(|it| !it.is_empty()));
         messages.dedup();
-        let message = match (&messages[..], &*open.title) {
+        let mut message = match (&messages[..], &*open.title) {
             ([], "") => self.message.trim_end().into(),
             ([], title) => title.into(),
             _ => messages.join("\n\n"),
         };
+        // No tree shows these, and a reviewer approves them too.
+        for moved in at.bare_moves().await?.iter().filter(|_| open.tag.is_none()) {
+            let (from, to) = (moved.before.as_ref().map_or(&moved.path, |it| &it.path), &moved.path);
+            message +=
+                &format!("\n\nThis moves {from:?} to {to:?}, with all that main has there by the merge.");
+        }
         let credits =
             co_authors(BTreeSet::from_iter(names.iter().map(|it| it.to_string())).into_iter(), author);
         let message = format!("{message}\n\n{credits}{}", of_branch(exact, tree, at.name(), open.state));

@@ -10,6 +10,7 @@ use ogv_client::{BranchAt, Client};
 use ogv_core::{Code, OpId, Result, Token};
 
 use super::branch::Branch;
+use super::names::mistaken;
 use super::others::{Branches, Branching};
 use super::parents::Imports;
 use super::trailers::{cut_of_export, stale_in};
@@ -152,8 +153,8 @@ async fn meaning(
     };
     if format!("{name}.lock").split('/').any(|part| part.len() > LONGEST_FILE_NAME) {
         return Ok(Err("Git keeps a tag in a file, and no file can have so long a name".into()));
-    } else if let Some(other) = git.references_named(name).next() {
-        return Ok(Err(format!("Git takes that name for {other:?}, and one would hide the other")));
+    } else if let Some(reason) = mistaken(git, "refs/tags/", name) {
+        return Ok(Err(reason));
     }
     let (above, directory) =
         (name.match_indices('/').filter_map(|(at, _)| taken.get(&name[..at])), format!("{name}/"));

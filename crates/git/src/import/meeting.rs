@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
-use ogv_core::{Edit, FileId, FileView, Mode, Result, Source, Span, TrackKind, split_lines};
+use gix::ObjectId;
+use ogv_core::{Edit, FileId, FileView, Mode, OpId, Result, Source, Span, TrackKind, split_lines};
 use ogv_edit::{About, Change, Draft, diff_lines, predict};
 
 use super::blame::{Blame, Line, Text, has_text, is_text};
@@ -19,6 +20,7 @@ use super::past::Past;
 use super::regions::{Comparison, Region, Unique, bare, without_doubles};
 use super::{lines, rival};
 use crate::held::Held;
+use crate::push::commits_of;
 use crate::record;
 use crate::source::Version;
 
@@ -168,9 +170,19 @@ impl Importer<'_> {
             return Ok(Vec::new());
         }
         self.outbox.settle().await?;
+        let pushed = self.pushed_among(doubts.iter().map(|it| it.1.edit.op).collect()).await?;
         let moved = past.moved(doubts).await?;
-        let is_parted = |line: &mut Unique| doubt(line).is_some_and(|(text, _)| !moved.contains(text));
+        let is_parted = |line: &mut Unique| {
+            doubt(line).is_some_and(|(text, writer)| !moved.contains(text) && !pushed.contains(&writer.edit.op))
+        };
         Ok(texts.unique.extract_if(.., is_parted).collect())
+    }
+
+    /// Those of some operations that are pushes of a commit which the imported history has too.
+    async fn pushed_among(&self, ops: BTreeSet<OpId>) -> Result<BTreeSet<OpId>> {
+        let is_imported = |commit: ObjectId| self.git.repo.merge_base(commit, self.tip).is_ok_and(|it| it == commit);
+        let found = self.client.operations(&Vec::from_iter(ops)).await?.into_iter().map(|it| it.0);
+        Ok(found.filter(|it| commits_of(it).any(is_imported)).map(|it| it.id).collect())
     }
 
     /// Sends the change between Git's two `versions` as one held edit, in place of the earlier one. Returns whether

@@ -8,7 +8,7 @@ use gix::ObjectId;
 use ogv_client::Client;
 use ogv_core::api::{LogFilter, Summary};
 use ogv_core::branch::PUSH_LABEL;
-use ogv_core::{Code, Result, Token, fail};
+use ogv_core::{Code, Result, Signed, Token, fail};
 
 use super::local::Local;
 use crate::export::trailers::{self, OWN_EMAIL};
@@ -19,6 +19,8 @@ use crate::source::Commit;
 const AHEAD: usize = 32;
 /// An operation has only so many labels.
 const MOST_OLDEST: usize = 16;
+/// Starts the label of each of them.
+const WITH: &str = "git.with.";
 
 /// A commit that says that it has a tree of ogv's. Each file that a push changes is checked against that.
 pub struct Base {
@@ -37,8 +39,16 @@ pub struct Own {
 
 pub struct History {
     pub base: Base,
+    pub tip: ObjectId,
     /// Parents first.
     pub own: Vec<Own>,
+    /// The base, and the older such commits that are parents of its own.
+    pub ends: HashMap<ObjectId, End>,
+}
+
+pub struct End {
+    pub token: Token,
+    pub is_of_branch: bool,
 }
 
 enum Kind {
@@ -82,6 +92,12 @@ impl History {
                 _ => _ = ends.insert(id, None),
             }
         }
+        let end = |Base { commit, token, branch }: &Base| {
+            // A restored cluster has the same packs.
+            let token = Token { cluster: now.token().cluster, packs: token.packs.clone() };
+            (commit.id, End { token, is_of_branch: branch.is_some() })
+        };
+        let cuts = HashMap::from_iter(ends.values().flatten().map(end));
         const REBASE: &str = "rebase it onto the mirror, as with `git rebase origin/main`";
         let mut base = match local.newest(Vec::from_iter(BTreeSet::from_iter(ends.keys().copied())))?[..] {
             [] => {
@@ -95,8 +111,7 @@ impl History {
                 fail!(Invalid, "it rests on both {} and {}, and neither has the other", short(one), short(other); "{REBASE}")
             }
         };
-        // A restored cluster has the same packs.
-        base.token.cluster = now.token().cluster;
+        base.token = cuts[&base.commit.id].token.clone();
         if !now.cut().await?.0.covers(&base.token.packs) {
             let base = short(base.commit.id);
             if !now.is_complete() {
@@ -107,11 +122,24 @@ impl History {
                 "{REBASE}; after a loss, `git push -o base=COMMIT` pushes all since that commit of the mirror again, as yours"
             );
         }
-        Ok(Self { base, own })
+        Ok(Self { base, tip, own, ends: cuts })
+    }
+
+    /// Whether a commit is an export of main, or was imported.
+    pub async fn is_of_main(now: &Client, local: &Local, id: ObjectId) -> Result<bool> {
+        let is_it = |(of, kind): &(ObjectId, Kind)| {
+            *of == id && matches!(kind, Kind::Base(Base { branch: None, .. }))
+        };
+        Ok(classify(now, local, id).await?.iter().any(is_it))
+    }
+
+    /// Whether a commit is the tip, or one of those since the base.
+    pub fn has(&self, id: ObjectId) -> bool {
+        id == self.tip || self.own.iter().any(|it| it.commit.id == id)
     }
 
     /// The commits, parents first, but for those of `landed` and their ancestors.
-    fn new_commits(&self, landed: &BTreeSet<ObjectId>) -> Vec<&Commit> {
+    pub fn new_commits(&self, landed: &BTreeSet<ObjectId>) -> Vec<&Commit> {
         let (mut landed, mut new) = (landed.clone(), Vec::new());
         for Own { commit, .. } in self.own.iter().rev() {
             if landed.contains(&commit.id) {
@@ -138,7 +166,8 @@ impl History {
     }
 
     /// They name the tip and the oldest commits.
-    pub fn labels(&self, tip: ObjectId, landed: &BTreeSet<ObjectId>) -> Vec<(String, String)> {
+    pub fn labels(&self, landed: &BTreeSet<ObjectId>) -> Vec<(String, String)> {
+        let tip = self.tip;
         let others = self.oldest(landed).into_iter().map(|it| it.id).filter(|it| *it != tip);
         others.map(as_oldest).chain([as_tip(tip)]).collect()
     }
@@ -160,7 +189,13 @@ fn as_tip(id: ObjectId) -> (String, String) {
 
 /// The id is in the key, as a push with merges may have several.
 pub fn as_oldest(id: ObjectId) -> (String, String) {
-    (format!("git.with.{id}"), "oldest".into())
+    (format!("{WITH}{id}"), "oldest".into())
+}
+
+/// Those that a work names, if it is a push.
+pub fn commits_of(work: &Signed) -> impl Iterator<Item = ObjectId> {
+    let oldest = work.op.labels.keys().filter_map(|it| it.strip_prefix(WITH));
+    oldest.chain(work.op.labels.get(PUSH_LABEL).map(String::as_str)).filter_map(|it| it.parse().ok())
 }
 
 pub async fn works_with(now: &Client, label: (String, String)) -> Result<Vec<Summary>> {

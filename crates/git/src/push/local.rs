@@ -1,7 +1,7 @@
 //! Reads the clone that is being pushed from, by running `git`. Only that can read a partial clone or a reftable.
 
 use std::cell::RefCell;
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::io::{BufReader, Read, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
@@ -11,11 +11,11 @@ use bytes::Bytes;
 use gix::ObjectId;
 use gix::bstr::ByteSlice;
 use gix::objs::TreeRefIter;
-use gix::objs::tree::EntryMode;
+use gix::objs::tree::{EntryKind, EntryMode};
 use ogv_core::{RepoPath, Result, error, fail};
 
 use crate::export::trailers::OWN_EMAIL;
-use crate::source::{Change, Commit, Explain, commit_from, version};
+use crate::source::{Commit, Explain, Version, commit_from, version};
 
 /// The repository that Git has started its helper in.
 pub struct Local {
@@ -33,21 +33,44 @@ pub struct Local {
 pub struct References {
     /// The names of the branches that a clone has fetched from the mirror.
     pub mirrored: BTreeSet<String>,
-    /// Those of its other branches, which it may have pushed.
-    pub others: BTreeSet<String>,
-    /// Those of them that have a tracking reference, as it has pushed them.
-    pub pushed: BTreeSet<String>,
-    /// The whole names of the mirror's tags.
-    pub tags: Vec<(String, ObjectId)>,
+    /// Its own branches, which it may have pushed.
+    pub local: BTreeSet<String>,
+    /// What it has last fetched or pushed under each name.
+    pub tracking: BTreeMap<String, ObjectId>,
+    /// The branch that the mirror gives a new clone.
+    pub head: Option<String>,
+    /// Only annotated ones.
+    pub tags: Vec<Tag>,
+}
+
+pub struct Tag {
+    pub name: String,
+    pub id: ObjectId,
+    /// Whether an export has made it.
+    pub is_ours: bool,
+}
+
+/// As Git's own push does, it reads each commit as it is, whatever `git replace` says.
+fn git(arguments: &[&str]) -> Command {
+    let mut command = Command::new("git");
+    command.arg("--no-replace-objects").args(arguments).stdin(Stdio::null());
+    command
 }
 
 fn run(arguments: &[&str]) -> Result<Vec<u8>> {
-    let ran = Command::new("git").args(arguments).stdin(Stdio::null()).stderr(Stdio::inherit()).output();
+    let ran = git(arguments).stderr(Stdio::inherit()).output();
     let ran = ran.explain(|| "cannot run `git`".into())?;
     if !ran.status.success() {
         fail!(Io, "`git {}` has failed", arguments[0]; "see its message above");
     }
     Ok(ran.stdout)
+}
+
+/// A value that Git may have quoted, as C does.
+pub fn unquoted(value: &str) -> Result<String> {
+    let plain = gix::quote::ansi_c::undo(value.into())
+        .explain(|| format!("`git` gave {value}, which is badly quoted"))?;
+    Ok(plain.0.to_string())
 }
 
 fn id_from(hex: &[u8]) -> Result<ObjectId> {
@@ -72,24 +95,27 @@ impl Local {
 
     /// `remote` is the mirror.
     pub(super) fn references(&self, remote: &str) -> Result<References> {
-        let format = "--format=%(refname) %(objectname) %(taggeremail) %(committeremail)";
+        let format =
+            "--format=%(refname) %(objectname) %(objecttype) %(symref) %(taggeremail) %(committeremail)";
         let all = run(&["for-each-ref", format, "refs/heads", "refs/remotes", "refs/tags"])?;
         let (tracking, mut found) = (format!("refs/remotes/{remote}/"), References::default());
         for line in all.lines().filter_map(|line| line.to_str().ok()) {
-            let [reference, id, tagger, committer] = Vec::from_iter(line.splitn(4, ' '))[..] else {
+            let [reference, id, kind, target, tagger, committer] = Vec::from_iter(line.splitn(6, ' '))[..]
+            else {
                 continue;
             };
             let is_ours = |email: &str| email.trim_matches(['<', '>']) == OWN_EMAIL;
-            match reference.strip_prefix(&tracking) {
-                Some("HEAD") => {}
-                Some(name) if is_ours(committer) => _ = found.mirrored.insert(name.into()),
-                None if is_ours(tagger) && reference.starts_with("refs/tags/") => {
-                    found.tags.push((reference.into(), id_from(id.as_bytes())?))
+            let id = id_from(id.as_bytes())?;
+            match (reference.strip_prefix(&tracking), reference.strip_prefix("refs/tags/")) {
+                (Some("HEAD"), _) => found.head = target.strip_prefix(&tracking).map(Into::into),
+                (Some(name), _) => {
+                    found.mirrored.extend(is_ours(committer).then(|| name.into()));
+                    found.tracking.insert(name.into(), id);
                 }
-                name => {
-                    found.pushed.extend(name.map(Into::into));
-                    found.others.extend(name.or(reference.strip_prefix("refs/heads/")).map(Into::into))
+                (_, Some(name)) if kind == "tag" => {
+                    found.tags.push(Tag { name: name.into(), id, is_ours: is_ours(tagger) })
                 }
+                _ => found.local.extend(reference.strip_prefix("refs/heads/").map(Into::into)),
             }
         }
         Ok(found)
@@ -98,7 +124,7 @@ impl Local {
     /// Removes a tracking reference, if there is one and Git can.
     pub(super) fn forget(&self, remote: &str, name: &str) {
         let arguments = ["update-ref", "-d", &format!("refs/remotes/{remote}/{name}")];
-        Command::new("git").args(arguments).stdin(Stdio::null()).output().ok();
+        git(&arguments).output().ok();
     }
 
     /// The id and the bytes of the object that a revision names, if there is one.
@@ -106,9 +132,7 @@ impl Local {
         let (mut reader, failed) =
             (self.reader.borrow_mut(), || format!("`git cat-file` cannot read {revision}"));
         if reader.is_none() {
-            let mut command = Command::new("git");
-            let started =
-                command.args(["cat-file", "--batch"]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();
+            let started = git(&["cat-file", "--batch"]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();
             let mut child = started.explain(failed)?;
             *reader = child.stdout.take().map(|output| (child, BufReader::new(output)));
         }
@@ -159,48 +183,67 @@ impl Local {
         run(&Vec::from_iter(arguments))?.lines().map(id_from).collect()
     }
 
-    pub(super) fn has_path(&self, tree: ObjectId, path: &RepoPath) -> Result<bool> {
-        let mut directory = Some(tree);
+    /// It does not if the clone lacks either.
+    pub(super) fn descends(&self, commit: ObjectId, from: ObjectId) -> bool {
+        let asked = git(&["merge-base", "--is-ancestor", &from.to_string(), &commit.to_string()]).output();
+        commit == from || asked.is_ok_and(|it| it.status.success())
+    }
+
+    pub(super) fn merge_base(&self, one: ObjectId, other: ObjectId) -> Result<ObjectId> {
+        id_from(run(&["merge-base", &one.to_string(), &other.to_string()])?.trim())
+    }
+
+    fn entry(&self, tree: ObjectId, path: &RepoPath) -> Result<Option<(EntryMode, ObjectId)>> {
+        let mut found = (EntryMode::from(EntryKind::Tree), tree);
         for name in path.as_bytes().split_str("/") {
-            let Some(id) = directory else { return Ok(false) };
+            let (true, id) = (found.0.is_tree(), found.1) else { return Ok(None) };
             if !self.trees.borrow().contains_key(&id) {
                 self.trees.borrow_mut().insert(id, self.object(id)?);
             }
             let bytes = self.trees.borrow()[&id].clone();
-            let Some(entry) =
-                TreeRefIter::from_bytes(&bytes, id.kind()).flatten().find(|it| it.filename == name)
-            else {
-                return Ok(false);
-            };
-            directory = entry.mode.is_tree().then(|| entry.oid.to_owned());
+            match TreeRefIter::from_bytes(&bytes, id.kind()).flatten().find(|it| it.filename == name) {
+                Some(entry) => found = (entry.mode, entry.oid.to_owned()),
+                None => return Ok(None),
+            }
         }
-        Ok(true)
+        Ok(Some(found))
     }
 
-    /// What differs between two trees, with Git's own renames.
-    pub(super) fn changes(&self, from: ObjectId, to: ObjectId) -> Result<Vec<Change>> {
+    pub(super) fn file(&self, tree: ObjectId, path: &RepoPath) -> Result<Option<Version>> {
+        Ok(self.entry(tree, path)?.and_then(|(mode, id)| version(path, mode, id)))
+    }
+
+    pub(super) fn has_directory(&self, tree: ObjectId, path: &RepoPath) -> Result<bool> {
+        Ok(self.entry(tree, path)?.is_some_and(|(mode, _)| mode.is_tree()))
+    }
+
+    /// Each path at which two trees differ, with the file that either has there.
+    pub(super) fn changes(
+        &self,
+        from: ObjectId,
+        to: ObjectId,
+    ) -> Result<BTreeMap<RepoPath, [Option<Version>; 2]>> {
         let [from, to] = [from, to].map(|it| it.to_string());
         let said = run(&[
             "diff-tree",
             "-r",
             "-z",
-            "-M",
+            "--no-renames",
             "--raw",
             "--no-abbrev",
             "--ignore-submodules=none",
             &from,
             &to,
         ])?;
-        let (mut fields, mut changes) = (said.split_str("\0"), Vec::new());
+        let (mut fields, mut changes) = (said.split_str("\0"), BTreeMap::new());
         while let Some([b':', line @ ..]) = fields.next() {
-            let ([old_mode, new_mode, old, new, status], Some(path)) =
-                (&Vec::from_iter(line.split_str(" "))[..], fields.next())
+            let ([old_mode, new_mode, old, new, _], Some(path)) =
+                (&Vec::from_iter(line.split_str(" "))[..], fields.next().map(RepoPath::new))
             else {
                 fail!(Io, "`git diff-tree` gave a line that ogv cannot read: {:?}", line.as_bstr());
             };
-            let new_path = if status.starts_with(b"R") { fields.next().unwrap_or_default() } else { path };
-            let side = |path: &[u8], mode: &[u8], id: &[u8]| {
-                let (path, id) = (RepoPath::new(path), id_from(id)?);
+            let side = |mode: &[u8], id: &[u8]| {
+                let id = id_from(id)?;
                 match EntryMode::from_bytes(mode)
                     .filter(|_| !id.is_null())
                     .map(|mode| version(&path, mode, id))
@@ -211,8 +254,7 @@ impl Local {
                     found => Result::<_>::Ok(found.flatten()),
                 }
             };
-            changes
-                .push(Change { before: side(path, old_mode, old)?, after: side(new_path, new_mode, new)? });
+            changes.insert(path.clone(), [side(old_mode, old)?, side(new_mode, new)?]);
         }
         Ok(changes)
     }

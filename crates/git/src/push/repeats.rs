@@ -9,11 +9,14 @@ use ogv_client::{BranchAt, Client};
 use ogv_core::api::{BranchFilter, Summary, Target};
 use ogv_core::branch::check_name;
 use ogv_core::{
-    Code, Edit, FileId, FileView, Hash, OpId, Piece, Result, Signed, Source, Token, Wanted, split_lines,
+    Code, Edit, FileId, FileView, Hash, OpId, Piece, RepoPath, Result, Signed, Source, Token, Wanted,
+    split_lines,
 };
 
 use super::history::{History, as_oldest, short, works_with};
-use super::{BRANCH, FOR_MAIN, Refusal, Step, branch, edits_on, is_own};
+use super::pulls::Landing;
+use super::works::{is_own, works_on};
+use super::{BRANCH, FOR_MAIN, Refusal, Step, branch};
 use crate::export::trailers;
 use crate::source::Commit;
 
@@ -26,7 +29,7 @@ pub struct Earlier {
     /// The merge of this very push.
     pub merged_as: Option<OpId>,
     /// Those whose change the base has.
-    pub landed: BTreeSet<ObjectId>,
+    pub landed: BTreeMap<ObjectId, Landing>,
     /// The branches that this key's pushes to main have left behind, as they were cut short.
     pub left: BTreeSet<String>,
 }
@@ -40,7 +43,10 @@ pub async fn earlier<'a>(now: &Client, history: &'a History, at: &BranchAt) -> S
     let (mut asked, mut merges) = (BTreeSet::new(), BTreeMap::new());
     loop {
         if to_check.is_empty() {
-            let oldest = history.oldest(&found.landed).into_iter().filter(|it| asked.insert(it.id));
+            let oldest = history
+                .oldest(&found.landed.keys().copied().collect())
+                .into_iter()
+                .filter(|it| asked.insert(it.id));
             let pushes_of =
                 |commit: &'a Commit| works_with(now, as_oldest(commit.id)).map_ok(move |it| (commit, it));
             to_check = try_join_all(oldest.map(pushes_of)).await?;
@@ -65,7 +71,7 @@ pub async fn earlier<'a>(now: &Client, history: &'a History, at: &BranchAt) -> S
             && has(now, &cut).await?
         {
             let copied = branch(&now.at(Token { packs: cut.packs, ..now.token() }), name).await?;
-            works.extend(edits_on(&copied).map(|work| (name, work.id, false)));
+            works.extend(works_on(&copied).map(|work| (name, work.id, false)));
         }
         for (name, work, is_mine) in works {
             if !merges.contains_key(name) {
@@ -82,7 +88,7 @@ pub async fn earlier<'a>(now: &Client, history: &'a History, at: &BranchAt) -> S
                         "run `git fetch`, and once the mirror has that, `{rebase}`"
                     );
                 }
-                found.landed.insert(commit.id);
+                found.landed.insert(commit.id, Landing::Merge(merge));
                 continue;
             } else if name == at.name() {
                 continue;
@@ -146,70 +152,94 @@ impl Twins {
         let picks =
             self.picks.iter().filter_map(|it| it.labels.get(BRANCH)).filter(|it| check_name(it).is_ok());
         let names = open.into_iter().filter(|it| !it.release_line).map(|it| it.name).chain(picks.cloned());
-        let names = BTreeSet::from_iter(names.filter(|it| !it.starts_with(FOR_MAIN)));
+        let names = BTreeSet::from_iter(names);
         let mut found = now.branches_at(&Vec::from_iter(names)).await?;
         found.retain(|it| it.facts().open.as_ref().is_some_and(|open| open.tag.is_none()));
         Ok(found)
     }
 }
 
-/// A commit that is amended, rebased or picked has a new id. The two clash if both come to main, except in a list, which takes
-/// both. So this refuses an entry that its [`Twins`] have put there since the base, or have on another open branch than `name`.
-pub async fn refuse_entries_twice(
-    now: &Client,
-    then: &Client,
-    history: &History,
-    name: &str,
-    works: &[&Signed],
-) -> Step<()> {
-    let (mut added, name_only) =
-        (additions(works.iter().copied()), Wanted { lines: Some(0..0), ..Wanted::default() });
-    let reads = Vec::from_iter(added.keys().map(|&file| (Target::File(file), name_only.clone())));
-    let (rules, views) = futures::try_join!(now.rules(), then.read_each(reads))?;
-    let mut lists = BTreeMap::new();
-    for view in views.into_iter().filter_map(|it| if_found(it).transpose()) {
-        let FileView { file, last_entry, .. } = view?;
-        lists.extend(rules.keeps_all(&last_entry.path).then_some((file, last_entry.path)));
-    }
-    added.retain(|file, _| lists.contains_key(file));
-    if added.is_empty() {
-        return Ok(());
-    }
-    let reads = Vec::from_iter(added.keys().map(|&file| (Target::File(file), Wanted::default())));
-    let twins = Twins::of(now, history).await?;
-    let (old, new, others) =
-        futures::try_join!(then.read_all(reads.clone()), now.read_each(reads), twins.branches(now))?;
-    for ((old, new), hunks) in old.iter().zip(new).zip(added.values()) {
-        let (Some(new), lines) = (if_found(new)?, hunks.iter().flatten().copied().collect()) else {
-            continue;
-        };
-        let before = own_copies(now, &twins, old, &lines).await?;
-        if let Some((line, _)) = own_copies(now, &twins, &new, &lines)
-            .await?
-            .iter()
-            .find(|(it, count)| before.get(*it) < Some(count))
-        {
-            fail_with!(
-                Some(Refusal::Behind), "{:?} has got your line {:?} since the base of this push, which would add it again",
-                new.last_entry.path, String::from_utf8_lossy(line);
-                "once the mirror has that, run `git pull --rebase origin main`"
-            );
+/// What some works add to lists.
+pub struct Entries<'a> {
+    added: BTreeMap<FileId, Vec<Lines<'a>>>,
+    lists: BTreeMap<FileId, RepoPath>,
+}
+
+impl<'a> Entries<'a> {
+    pub async fn of(now: &Client, then: &Client, works: &[&'a Signed]) -> Result<Self> {
+        let (mut added, name_only) =
+            (additions(works.iter().copied()), Wanted { lines: Some(0..0), ..Wanted::default() });
+        let reads = Vec::from_iter(added.keys().map(|&file| (Target::File(file), name_only.clone())));
+        let (rules, views) = futures::try_join!(now.rules(), then.read_each(reads))?;
+        let mut lists = BTreeMap::new();
+        for view in views.into_iter().filter_map(|it| if_found(it).transpose()) {
+            let FileView { file, last_entry, .. } = view?;
+            lists.extend(rules.keeps_all(&last_entry.path).then_some((file, last_entry.path)));
         }
+        added.retain(|file, _| lists.contains_key(file));
+        Ok(Self { added, lists })
     }
-    for other in others.iter().filter(|it| it.name() != name) {
-        let theirs = additions(other.branch().works().iter().map(|it| &**it));
-        for (file, ours) in &added {
-            // Different entries may share lines, such as a closing bracket.
-            let is_like = |it: &Lines| ours.iter().any(|own| own.is_subset(it) || it.is_subset(own));
-            if theirs.get(file).is_some_and(|hunks| hunks.iter().any(is_like)) {
+
+    pub fn is_empty(&self) -> bool {
+        self.added.is_empty()
+    }
+
+    /// A commit that is amended, rebased or picked has a new id. The two clash if both come to main, except in a list, which takes
+    /// both. So this refuses an entry that its [`Twins`] have put there since the base, or have on another open branch than `name`.
+    /// It gives the branches of this key's pushes to main that have one, which are to be closed.
+    pub async fn refuse_twice(
+        &self,
+        now: &Client,
+        then: &Client,
+        history: &History,
+        name: &str,
+    ) -> Step<BTreeSet<String>> {
+        let (Self { added, lists }, mut left) = (self, BTreeSet::new());
+        if added.is_empty() {
+            return Ok(left);
+        }
+        let reads = Vec::from_iter(added.keys().map(|&file| (Target::File(file), Wanted::default())));
+        let twins = Twins::of(now, history).await?;
+        let (old, new, others) =
+            futures::try_join!(then.read_all(reads.clone()), now.read_each(reads), twins.branches(now))?;
+        for ((old, new), hunks) in old.iter().zip(new).zip(added.values()) {
+            let (Some(new), lines) = (if_found(new)?, hunks.iter().flatten().copied().collect()) else {
+                continue;
+            };
+            let before = own_copies(now, &twins, old, &lines).await?;
+            if let Some((line, _)) = own_copies(now, &twins, &new, &lines)
+                .await?
+                .iter()
+                .find(|(it, count)| before.get(*it) < Some(count))
+            {
                 fail_with!(
-                    None, "the same entry of {:?} is open on the branch {}, and main would get it twice", lists[file], other.name();
-                    "push to that branch, or close it with `git push origin :refs/heads/{}`", other.name()
+                    Some(Refusal::Behind), "{:?} has got your line {:?} since the base of this push, which would add it again",
+                    new.last_entry.path, String::from_utf8_lossy(line);
+                    "once the mirror has that, run `git pull --rebase origin main`"
                 );
             }
         }
+        for other in others.iter().filter(|it| it.name() != name) {
+            let theirs = additions(other.branch().works().iter().map(|it| &**it));
+            for (file, ours) in added {
+                // Different entries may share lines, such as a closing bracket.
+                let is_like = |it: &Lines| ours.iter().any(|own| own.is_subset(it) || it.is_subset(own));
+                if !theirs.get(file).is_some_and(|hunks| hunks.iter().any(is_like)) {
+                    continue;
+                } else if other.name().starts_with(FOR_MAIN)
+                    && is_own(now, other.branch().works()[0].op.author).await?
+                {
+                    left.insert(other.name().into());
+                } else {
+                    fail_with!(
+                        None, "the same entry of {:?} is open on the branch {}, and main would get it twice", lists[file], other.name();
+                        "push to that branch, or close it with `git push origin :refs/heads/{}`", other.name()
+                    );
+                }
+            }
+        }
+        Ok(left)
     }
-    Ok(())
 }
 
 /// Without their white space, and none is blank.

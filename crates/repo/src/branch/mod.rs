@@ -42,6 +42,7 @@ use std::sync::Arc;
 
 pub use acts::{Acted, Deed};
 pub use at::BranchAt;
+pub use based::FromBase;
 use lens::Overlay;
 use ogv_core::Result;
 use ogv_core::branch::check_name;

@@ -8,6 +8,7 @@ mod signs;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use ogv_core::api::Target;
 use ogv_core::{Code, Edit, FileView, Mode, Piece, PublicKey, RepoPath, Result, Wanted, fail};
 pub use ogv_edit::OwnKey;
@@ -32,14 +33,11 @@ impl Client {
         self
     }
 
-    /// Judges new files by the `.gitignore`s of the tree and of these changes. It makes a call only if one may hold a secret.
+    /// Judges each file that gets a new path, by the `.gitignore`s of the tree and of these changes. It makes a call only if
+    /// one may hold a secret.
     pub(crate) async fn refuse_secrets(&self, changes: &[Change]) -> Result<()> {
-        let suspects = Vec::from_iter(changes.iter().filter_map(|change| match change {
-            Change::Create(entry, bytes) if entry.mode != Mode::Symlink => {
-                signs::is_possible(&entry.path, bytes).then_some((&entry.path, &bytes[..]))
-            }
-            _ => None,
-        }));
+        let mut suspects = arrivals(changes);
+        suspects.retain(|(path, bytes)| signs::is_possible(path, bytes));
         if suspects.is_empty() {
             return Ok(());
         }
@@ -52,7 +50,9 @@ impl Client {
                     "leave it out, or if everyone may read it, exempt it there with a `!` rule"
                 );
             }
-            if verdict(&rules, path, false).is_none() && is_plain(path, bytes.len() as u64, || Some(bytes)) {
+            if verdict(&rules, path, false).is_none()
+                && is_plain(path, bytes.len() as u64, || Some(&bytes[..]))
+            {
                 fail!(
                     Invalid, "nothing was saved: {path:?} looks like a secret, which history would keep for good";
                     "leave it out, or if everyone may read it, exempt it with a `!` rule in a .gitignore"
@@ -93,8 +93,44 @@ impl Client {
     }
 }
 
+/// The new and the moved files, each with its text as far as that is known. One that only changes its directory is left out.
+fn arrivals(changes: &[Change]) -> Vec<(&RepoPath, Bytes)> {
+    let (mut arrivals, mut files) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    for change in changes {
+        match change {
+            Change::Create(entry, _) if entry.mode == Mode::Symlink => {}
+            Change::Create(entry, bytes) => arrivals.push((&entry.path, bytes.clone())),
+            Change::To(view, wish) => files.entry(view.file).or_default().push((view, wish)),
+            Change::MoveDirectory { .. } => {}
+        }
+    }
+    for wishes in files.into_values() {
+        let (view, mut path, mut texts) = (wishes[0].0, None, Vec::new());
+        let mut mode = view.last_entry.mode;
+        for (_, wish) in wishes {
+            match wish {
+                Wish::Move(to) => path = Some(to),
+                Wish::Chmod(new) => mode = *new,
+                Wish::Write(text) => texts.push(text.clone()),
+                Wish::Splice(_, new) | Wish::Replace { new, .. } | Wish::Rename { new, .. } => {
+                    texts.push([new, &b"\n"[..], &view.lines.text].concat().into())
+                }
+                Wish::Delete => {}
+            }
+        }
+        let Some(path) = path.filter(|it| **it != view.last_entry.path && mode != Mode::Symlink) else {
+            continue;
+        };
+        if texts.is_empty() && name_of(path) != name_of(&view.last_entry.path) {
+            texts.push(view.lines.text.clone());
+        }
+        arrivals.extend(texts.into_iter().map(|text| (path, text)));
+    }
+    arrivals
+}
+
 /// `None` if the wish leaves the text alone, or only some of that was read.
-fn text_after(view: &FileView, wish: &Wish) -> Result<Option<bytes::Bytes>> {
+fn text_after(view: &FileView, wish: &Wish) -> Result<Option<Bytes>> {
     let mut lines = Vec::from_iter(ogv_core::split_lines(&view.lines.text));
     match wish {
         _ if lines.len() != view.total_lines as usize => Ok(None),

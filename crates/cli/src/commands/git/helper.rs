@@ -36,8 +36,9 @@ struct Options {
 impl Options {
     /// Whether it knows the option.
     fn set(&mut self, name: &str, value: &str) -> Result<bool> {
-        // Git quotes only what no name of a branch, a tag or a commit has.
-        match (name, value.trim_matches('"')) {
+        match (name, &*ogv_git::unquoted(value)?) {
+            // It never asks for a signature.
+            ("pushcert", "if-asked" | "false") => {}
             ("dry-run", value) => self.is_dry_run = value == "true",
             ("verbosity", level) => self.is_quiet = level == "0",
             ("object-format", _) => self.names_format = true,
@@ -81,8 +82,10 @@ pub async fn run(Args { remote, address, labels }: Args, cx: &Context) -> Result
             }
             (("list", "for-push"), _) => {
                 let client = cx.connect_to(&address).await?;
-                let listed =
-                    pusher.insert(Pusher::new(&client, &local, labels.map()).await?).list(&remote).await?;
+                let listed = pusher
+                    .insert(Pusher::new(&client, &local, remote.clone(), labels.map()).await?)
+                    .list()
+                    .await?;
                 if options.names_format {
                     writeln!(out, ":object-format {}", local.object_format)?;
                 }

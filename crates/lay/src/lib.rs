@@ -9,5 +9,5 @@ mod works;
 
 pub use late::refuse_displacing;
 pub use laying::{if_found, lay, lay_some, sized, supply};
-pub use pushes::{are_rival_pushes, push_before, pushed_twice};
+pub use pushes::{push_before, pushed_twice, rival_pushes};
 pub use works::{edits_of, files_of, how_to_leave, read_branch, read_works, without_tag};

@@ -7,7 +7,6 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
-use gix::ObjectId;
 use ogv_core::{Edit, FileId, FileView, Mode, OpId, Result, Source, Span, TrackKind, split_lines};
 use ogv_edit::{About, Change, Draft, diff_lines, predict};
 
@@ -173,14 +172,15 @@ impl Importer<'_> {
         let pushed = self.pushed_among(doubts.iter().map(|it| it.1.edit.op).collect()).await?;
         let moved = past.moved(doubts).await?;
         let is_parted = |line: &mut Unique| {
-            doubt(line).is_some_and(|(text, writer)| !moved.contains(text) && !pushed.contains(&writer.edit.op))
+            doubt(line)
+                .is_some_and(|(text, writer)| !moved.contains(text) && !pushed.contains(&writer.edit.op))
         };
         Ok(texts.unique.extract_if(.., is_parted).collect())
     }
 
     /// Those of some operations that are pushes of a commit which the imported history has too.
     async fn pushed_among(&self, ops: BTreeSet<OpId>) -> Result<BTreeSet<OpId>> {
-        let is_imported = |commit: ObjectId| self.git.repo.merge_base(commit, self.tip).is_ok_and(|it| it == commit);
+        let is_imported = |commit| self.git.has(commit) && self.git.is_ancestor(commit, self.tip) == Ok(true);
         let found = self.client.operations(&Vec::from_iter(ops)).await?.into_iter().map(|it| it.0);
         Ok(found.filter(|it| commits_of(it).any(is_imported)).map(|it| it.id).collect())
     }

@@ -124,14 +124,17 @@ impl Pusher<'_> {
         let own = &ids(&plan.line) | &new;
         if has_all(&at, &own) {
             let closed = &self.overtaken(&at, &plan, &new, &history).await? | &ids(&plan.replaced);
-            let closing = async {
-                if !entries.is_empty() {
-                    self.refuse_entries_again(&at, &then, &entries, (tip, given)).await?;
-                }
-                self.withdraw(name, &closed).await
-            };
-            if let Err(refusal) = closing.await {
+            if !entries.is_empty()
+                && let Err(refusal) = self.refuse_entries_again(&at, &then, &entries, (tip, given)).await
+            {
                 if !refusal.cause.retryable() {
+                    self.take_back(&at, &new).await;
+                }
+                return Err(refusal);
+            }
+            if let Err(refusal) = self.withdraw(name, &closed).await {
+                // Otherwise this may be all that is left of them.
+                if refusal.reason.is_some() && closed.is_subset(&self.merged_works(name).await?) {
                     self.take_back(&at, &new).await;
                 }
                 return Err(refusal);
@@ -139,17 +142,13 @@ impl Pusher<'_> {
                 at = branch(client, name).await?;
             }
         } else if !plan.replaced.is_empty() {
-            fail_with!(Some(Refusal::Behind), "the branch {name} has been merged, closed or pushed to at the same time"; "look at it, and push again");
+            return changed_meanwhile(name);
         }
         pushed.clashes = clashes(&at).await?;
         if is_main {
             pushed.merged_as = self.merge(&at, &own, &pushed.clashes, &message).await?;
-        } else {
-            for &work in own.iter().filter(|it| !has_all(&at, &[**it].into())) {
-                if client.merge_of_work(name, work).await?.is_none() {
-                    fail_with!(Some(Refusal::Behind), "the branch {name} has been closed or pushed to at the same time"; "look at it, and push again");
-                }
-            }
+        } else if !has_all(&at, &own) && !has_all(&at, &(&own - &self.merged_works(name).await?)) {
+            return changed_meanwhile(name);
         }
         Ok(pushed)
     }
@@ -378,13 +377,19 @@ impl Pusher<'_> {
             .sign(Body::Branch(close.clone().into()), &client.about("Give way to a later push"))?;
         let op = outgoing.signed.id;
         client.once_signed(&op, async { Ok(Sealed { op, stages: vec![vec![outgoing]] }) }).await?;
-        let late = client.require_in_time(op, &close).await;
-        let merges = client.merges_of(name).await?;
-        if merges.iter().flat_map(|it| &it.merge.works).any(|it| works.contains(it)) {
-            return merged_first(name);
+        match client.require_in_time(op, &close).await {
+            Err(_) if !works.is_disjoint(&self.merged_works(name).await?) => merged_first(name),
+            done => Ok(done?),
         }
-        Ok(late?)
     }
+
+    async fn merged_works(&self, name: &str) -> Result<BTreeSet<OpId>> {
+        Ok(self.client.merges_of(name).await?.into_iter().flat_map(|it| it.merge.works).collect())
+    }
+}
+
+fn changed_meanwhile<T>(name: &str) -> Step<T> {
+    fail_with!(Some(Refusal::Behind), "the branch {name} has been merged, closed or pushed to at the same time"; "look at it, and push again")
 }
 
 fn merged_first(name: &str) -> Step<()> {

@@ -7,7 +7,7 @@ use gix::ObjectId;
 use ogv_client::{BranchAt, Client};
 use ogv_core::branch::{PUSH_LABEL, incomplete};
 use ogv_core::{OpId, Result, Signed};
-use ogv_lay::{are_rival_pushes, push_before};
+use ogv_lay::{push_before, rival_pushes};
 
 /// The works of one change on a branch, in order.
 #[derive(Clone)]
@@ -67,23 +67,23 @@ pub async fn changes_on(client: &Client, at: &BranchAt) -> Result<Vec<Saved>> {
 
 /// Whether two of its pushes have crossed, or one has yet to close those that it replaces.
 pub fn has_rivals(at: &BranchAt) -> bool {
-    let pushes = Vec::from_iter(works_on(at).filter(|it| it.op.labels.contains_key(PUSH_LABEL)));
-    pushes.iter().any(|one| pushes.iter().any(|other| are_rival_pushes(one, other)))
+    !rival_pushes(works_on(at).map(|it| &**it)).is_empty()
 }
 
 /// Parts a key's pushes into those that the next goes on from, each from the one before, and those that it replaces.
 /// `kept` is the work that its base has.
 pub fn part(pushes: Vec<Saved>, kept: &[Saved], is_ancestor: impl Fn(ObjectId) -> bool) -> [Vec<Saved>; 2] {
     let (mut line, mut replaced, in_base) = (Vec::<Saved>::new(), Vec::new(), ids(kept));
-    for push in &pushes {
+    let rivals = rival_pushes(kept.iter().chain(&pushes).map(Saved::first));
+    for push in pushes {
         let follows = match (push_before(push.first()), line.last()) {
             (before, Some(last)) => before == Some(last.last().id),
             (before, None) => before.is_none_or(|it| in_base.contains(&it)),
         };
         // A rival that is still running may close it.
-        let has_rival = kept.iter().chain(&pushes).any(|it| are_rival_pushes(it.first(), push.first()));
+        let has_rival = rivals.contains(&push.first().id);
         let stays = follows && !has_rival && push.is_whole() && push.tip.is_some_and(&is_ancestor);
-        if stays { &mut line } else { &mut replaced }.push(push.clone());
+        if stays { &mut line } else { &mut replaced }.push(push);
     }
     [line, replaced]
 }

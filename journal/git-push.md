@@ -15,6 +15,8 @@ It reads the clone by running `git`, as only that can read a partial clone.
 
 ## One copy of each line
 
+This is the design of 0.6. Since then a push [goes on from the last](further-pushes.md), and closes after it saves.
+
 A push is the difference from its base, and takes the place of its pusher's last. Nearly all the work went into never having two copies.
 
 **The close goes first, in a call of its own.** The plan was one call for the close of the old push and the new work. But a call can be saved in part, and a merge can come between.

@@ -15,7 +15,9 @@ def meanwhile(data):
     """Only the request with the work is so large."""
     if len(data) > 8000 and todo:
         branch = ada.on(todo.pop())
-        ada.latest(), branch.land(ogv.create("notes", "ada\n"), message="Notes")
+        ada.latest()
+        for path in "notes", "more":  # Her edit then has a higher number than his work.
+            branch.land(ogv.create(path, "ada\n"), message="Notes")
         branch.land(branch.read("README").replace("2", "ada"), message="Edit")
         CONTROL or time.sleep(2.2)
 

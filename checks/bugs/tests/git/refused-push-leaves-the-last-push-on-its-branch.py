@@ -2,6 +2,8 @@
 late.
 Wrong: his earlier push has left the branch. Right: the branch has it. CONTROL=1: the link does not stall."""
 
+import threading
+
 import wires
 from pushing import *
 
@@ -12,16 +14,18 @@ shutil.rmtree(ROOT / "home/nodes", ignore_errors=True)
 
 
 def meanwhile(data):
-    """Only the request with the work is so large."""
-    if len(data) > 8000 and todo:
-        branch = ada.on(todo.pop())
-        ada.latest()
-        for path in "notes", "more":  # Her edit then has a higher number than his work.
-            branch.land(ogv.create(path, "ada\n"), message="Notes")
-        branch.land(branch.read("README").replace("2", "ada"), message="Edit")
-        CONTROL or time.sleep(2.2)
+    """Only the request with the work is so large. Its copy on another connection must wait too."""
+    with turn:
+        if len(data) > 8000 and todo:
+            branch = ada.on(todo.pop())
+            ada.latest()
+            for path in "notes", "more":  # Her edit then has a higher number than his work.
+                branch.land(ogv.create(path, "ada\n"), message="Notes")
+            branch.land(branch.read("README").replace("2", "ada"), message="Edit")
+            CONTROL or time.sleep(2.2)
 
 
+turn = threading.Lock()
 for name, options in ("plain", ()), ("forced", ("--amend",)):
     bob.start_over(), bob.commit({"first": f"{name}\n"}), bob.push(f"HEAD:{name}")
     bob.commit({"README": "1\nbob\n3\n", "large": os.urandom(20000).hex()}, *options)

@@ -42,4 +42,4 @@ In 60 rounds of three pushes at once, the branch had every push that succeeded, 
 
 ## What is left
 
-A forced push still gives new ids to all that it replaces. A release line has no gate, so between a killed forced push and its repeat it reads with both.
+A forced push still gives new ids to what it replaces, but for a list's entries. It credits those to the replaced work, as a pick does, so main takes only one of the two. A release line has no gate, so between a killed forced push and its repeat it reads with both.

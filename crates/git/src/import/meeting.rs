@@ -19,7 +19,7 @@ use super::past::Past;
 use super::regions::{Comparison, Region, Unique, bare, without_doubles};
 use super::{lines, rival};
 use crate::held::Held;
-use crate::push::commits_of;
+use crate::push::commits_behind;
 use crate::record;
 use crate::source::Version;
 
@@ -181,8 +181,13 @@ impl Importer<'_> {
     /// Those of some operations that are pushes of a commit which the imported history has too.
     async fn pushed_among(&self, ops: BTreeSet<OpId>) -> Result<BTreeSet<OpId>> {
         let is_imported = |commit| self.git.has(commit) && self.git.is_ancestor(commit, self.tip) == Ok(true);
-        let found = self.client.operations(&Vec::from_iter(ops)).await?.into_iter().map(|it| it.0);
-        Ok(found.filter(|it| commits_of(it).any(is_imported)).map(|it| it.id).collect())
+        let mut pushed = BTreeSet::new();
+        for (work, _) in self.client.operations(&Vec::from_iter(ops)).await? {
+            pushed.extend(
+                commits_behind(self.client, &work).await?.into_iter().any(is_imported).then_some(work.id),
+            );
+        }
+        Ok(pushed)
     }
 
     /// Sends the change between Git's two `versions` as one held edit, in place of the earlier one. Returns whether

@@ -192,8 +192,26 @@ pub fn as_oldest(id: ObjectId) -> (String, String) {
     (format!("{WITH}{id}"), "oldest".into())
 }
 
-/// Those that a work names, if it is a push.
-pub fn commits_of(work: &Signed) -> impl Iterator<Item = ObjectId> {
+/// The commits that have brought a work's lines, if it is a push. Those of one that was replaced came with the next merge.
+pub async fn commits_behind(client: &Client, work: &Signed) -> Result<Vec<ObjectId>> {
+    let mut commits = Vec::from_iter(commits_of(work));
+    let Some(own) = work.op.branch().filter(|_| !commits.is_empty()) else { return Ok(commits) };
+    let merges = client.merges_of(&own.name).await?;
+    if merges.iter().all(|it| !it.merge.works.contains(&work.id)) {
+        for merged in merges.iter().rev() {
+            let later = client.operations(&merged.merge.works).await?.into_iter().map(|it| it.0);
+            let later =
+                Vec::from_iter(later.filter(|it| it.op.branch().is_some_and(|it| it.number > own.number)));
+            if later.is_empty() {
+                break;
+            }
+            commits = later.iter().flat_map(commits_of).collect();
+        }
+    }
+    Ok(commits)
+}
+
+fn commits_of(work: &Signed) -> impl Iterator<Item = ObjectId> {
     let oldest = work.op.labels.keys().filter_map(|it| it.strip_prefix(WITH));
     oldest.chain(work.op.labels.get(PUSH_LABEL).map(String::as_str)).filter_map(|it| it.parse().ok())
 }

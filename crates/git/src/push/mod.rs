@@ -29,7 +29,7 @@ use ogv_core::branch::check_name;
 use ogv_core::{Error, OpId, RepoPath, Result};
 use ogv_lay::push_before;
 
-pub(crate) use self::history::commits_of;
+pub(crate) use self::history::commits_behind;
 use self::leases::Leases;
 use self::local::References;
 pub use self::local::{Local, unquoted};

@@ -270,7 +270,7 @@ impl Pusher<'_> {
                 };
             }
         }
-        let changes = match further {
+        let mut changes = match further {
             // Even with no edit, it says which commit the branch has now.
             Some(changes) => ogv_client::FromBase { is_needed: true, ..changes },
             None => {
@@ -278,6 +278,7 @@ impl Pusher<'_> {
                 trees.changes(None).await?
             }
         };
+        changes.replaced = plan.replaced.iter().flat_map(|it| it.works.clone()).collect();
         let sent = landed.iter().copied().chain(plan.line.iter().filter_map(|it| it.tip)).collect();
         let mut labels = BTreeMap::from_iter(plan.labels());
         labels.extend(history.labels(&sent).into_iter().chain(repeats::picked(history)));

@@ -9,6 +9,7 @@ use ogv_edit::Sealed;
 use ogv_edit::branch::Onto;
 
 use super::BranchAt;
+use super::carried_entries::carry_entries;
 use super::lens::Overlay;
 use crate::landing::change::apply_wishes;
 use crate::{Change, Client, Plan, Snapshot};
@@ -23,6 +24,8 @@ pub struct FromBase {
     pub passed: NoteSet,
     /// Edits of the branch to give up.
     pub given_up: BTreeMap<FileId, Vec<EditId>>,
+    /// The works that it takes the place of.
+    pub replaced: Vec<Arc<Signed>>,
     /// Whether it is signed even if it has no edit, for the sake of its labels.
     pub is_needed: bool,
 }
@@ -62,7 +65,7 @@ impl Client {
         at: &BranchAt,
         from: Option<&str>,
         base: &Snapshot,
-        FromBase { files: changes, directories, passed, given_up, is_needed }: FromBase,
+        FromBase { files: changes, directories, passed, given_up, replaced, is_needed }: FromBase,
         message: &str,
     ) -> Result<Option<Sealed>> {
         let (on, mut plan) = (self.live().following(at.name())?, Plan::default());
@@ -99,6 +102,8 @@ impl Client {
         at.require_one_base()?;
         on.renew_moved_in(&mut plan).await?;
         futures::try_join!(on.refuse_the_forbidden(&plan), on.know_fresh_rules(&plan))?;
+        on.enter_lists(&mut plan)?;
+        carry_entries(&mut plan.draft, &replaced);
         Ok(Some(on.sign(plan, message)?.sealed))
     }
 }

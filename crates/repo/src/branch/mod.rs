@@ -3,13 +3,14 @@
 //! `at` has a branch at one cut. `lens`, `tree`, `changed`, `search` and `log` read it, `work` lands on it, `report`
 //! describes it, and `acts`, `merge`, `queue` and `protect` see to the way from there to main. `stuck`, `conflicts`, `decide` and `unseen` are for
 //! edits that do not fit, `pick` and `undo` make a change again or take it back, and `unsynced` serves working copies.
-//! `based` signs work that was made from an earlier tree.
+//! `based` signs work that was made from an earlier tree, and `carried_entries` has that keep the ids of the entries which it replaces.
 //! `late` refuses work that would displace newer work, `placing` finds the paths of picked files, `renewed` follows
 //! files into protected paths, `merged_log` puts merged work in the log of main, and `merged_work` finds it for notices.
 
 mod acts;
 mod at;
 mod based;
+mod carried_entries;
 mod changed;
 mod conflicts;
 mod decide;

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::files;
 
 pub const OWNER: &str = "owner.toml";
-/// No start of a node writes it. The node's folder has a copy of the newest, if it can be written.
+/// No start of a node writes it. The node's folder has a copy of the newest.
 const NEW_DISK: &str = "new-disk";
 /// A process that is ending may close thousands of connections before it lets go of the directory.
 const LOCK_WAIT: Duration = Duration::from_secs(2);
@@ -71,8 +71,14 @@ pub fn call_new_instead(directory: &Path, folder: &Path, layout: &Layout, id: No
         true => make_own(directory, layout, id)?,
         false => drop(claim(directory, layout, id)?),
     }
-    files::write(&folder.join(NEW_DISK), format!("{:016x}\n", rand::random::<u64>()).as_bytes()).ok();
-    files::write(&directory.join(NEW_DISK), &mark_in(folder).unwrap_or_default())
+    let mark = format!("{:016x}\n", rand::random::<u64>());
+    if let Err(cause) = files::write(&folder.join(NEW_DISK), mark.as_bytes()) {
+        fail!(
+            Io, "the disk is not marked, as the node's folder must record which mark is the newest: {cause:#}";
+            "run this with the folder writable, and keep the file `{NEW_DISK}` that it leaves there"
+        );
+    }
+    files::write(&directory.join(NEW_DISK), mark.as_bytes())
 }
 
 fn mark_in(directory: &Path) -> Option<Vec<u8>> {

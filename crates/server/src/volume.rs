@@ -43,12 +43,14 @@ pub fn require_mounted(data: &Path, folder: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Notes where the data directory is now. A folder that cannot be written stays as it is.
+/// Notes where the data directory is now. A folder that cannot be written stays as it is, and so does the note of
+/// another directory, unless this one is on a volume too.
 pub fn note(data: &Path, folder: &Path) -> Result<()> {
     let mounted_at = data.canonicalize()?.ancestors().find(|it| is_mounted(it)).map(Path::to_owned);
     let (data, is_apart) = (std::path::absolute(data)?, device(data) != device(folder));
+    let is_about_it = noted(folder).is_some_and(|it| it.data == data);
     match mounted_at.filter(|_| is_apart).map(|mounted_at| Note { data, mounted_at }) {
-        note if note == noted(folder) => {}
+        note if note == noted(folder) || note.is_none() && !is_about_it => {}
         Some(note) => _ = files::write_toml(&folder.join(NOTE), &note),
         None => _ = fs::remove_file(folder.join(NOTE)),
     }

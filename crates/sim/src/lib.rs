@@ -5,6 +5,7 @@
 
 mod agent;
 mod check;
+mod comebacks;
 mod faults;
 mod history;
 mod looking;
@@ -27,6 +28,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use ogv_core::Placement;
 
 pub use crate::history::Counts;
+use crate::scenario::Plot;
 use crate::world::World;
 
 /// Who works in a run.
@@ -65,25 +67,31 @@ pub fn placement(seed: u64) -> Placement {
 
 /// Runs one seed on this thread, which must not be inside a Tokio runtime.
 ///
-/// An upgrade restarts nodes and mends faults, which may hide a bug. So it has a run of its own, after the plain one.
+/// An upgrade restarts nodes and mends faults, which may hide a bug. So it has a run of its own, after the plain one. So do
+/// old disks and mount points, for users.
 pub fn run(seed: u64, cast: Cast) -> Run {
     let world = World::new(seed);
     let has_upgrade = upgrade::is_drawn(&world);
-    let mut run = run_in(world, cast, false);
-    if has_upgrade && run.broken.is_none() {
-        let mut again = run_in(World::new(seed), cast, true);
-        again.counts.0.retain(|what, _| *what == "upgrades");
-        run.counts.merge(&again.counts);
-        run.story.extend(["and again, with an upgrade:".to_owned()].into_iter().chain(again.story));
-        (run.broken, run.trace) = (again.broken, run.trace.rotate_left(1) ^ again.trace);
+    let mut run = run_in(world, cast, Plot::Faults);
+    let upgrade = has_upgrade.then(|| (World::new(seed), Plot::Upgrade, &["upgrades"][..]));
+    let comebacks = comebacks::world(seed).filter(|_| cast == Cast::Users);
+    let comebacks = comebacks.map(|world| (world, Plot::Comebacks, &comebacks::COUNTS[..]));
+    for (world, plot, own_counts) in upgrade.into_iter().chain(comebacks) {
+        if run.broken.is_none() {
+            let mut again = run_in(world, cast, plot);
+            again.counts.0.retain(|what, _| own_counts.contains(what));
+            run.counts.merge(&again.counts);
+            run.story.extend([format!("and again, for the plot {plot:?}:")].into_iter().chain(again.story));
+            (run.broken, run.trace) = (again.broken, run.trace.rotate_left(1) ^ again.trace);
+        }
     }
     run
 }
 
-fn run_in(mut world: World, cast: Cast, has_upgrade: bool) -> Run {
+fn run_in(mut world: World, cast: Cast, plot: Plot) -> Run {
     let panics = panics::Watch::new();
     let outcome = catch_unwind(AssertUnwindSafe(|| {
-        scenario::play(&mut world, cast, has_upgrade).and_then(|packs| check::promises(&world, &packs))
+        scenario::play(&mut world, cast, plot).and_then(|packs| check::promises(&world, &packs))
     }));
     let outcome = outcome.unwrap_or_else(|_| Ok(Counts::default()));
     let broken = panics.first().or_else(|| outcome.as_ref().err().map(|cause| format!("{cause:#}")));

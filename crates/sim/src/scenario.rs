@@ -30,8 +30,18 @@ use crate::{Cast, looking};
 /// Long enough for the nodes to void every claim whose driver has gone.
 const IDLE: Time = 8000;
 
+/// What befalls the cluster.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Plot {
+    Faults,
+    /// After those.
+    Upgrade,
+    /// In their place: see [`comebacks`](crate::comebacks).
+    Comebacks,
+}
+
 /// Gives the packs that the healed cluster has.
-pub fn play(world: &mut World, cast: Cast, has_upgrade: bool) -> Result<Vec<Pack>> {
+pub fn play(world: &mut World, cast: Cast, plot: Plot) -> Result<Vec<Pack>> {
     // At level 0 nodes hold nothing back and sign nothing, so all that the untidy send contends.
     let (level, nonce) = match cast {
         Cast::Untidy => (Level::FORMAT_1, 0),
@@ -79,13 +89,17 @@ pub fn play(world: &mut World, cast: Cast, has_upgrade: bool) -> Result<Vec<Pack
     nemesis.pauses_clients = cast != Cast::Untidy;
     let (calm, idle) = if cast != Cast::Untidy { (2000, IDLE) } else { (0, 0) };
     world.run_for(calm);
-    nemesis.strike(world)?;
-    world.perhaps_overload(&keys);
-    if has_upgrade {
-        nemesis.upgrade(world)?;
-    }
-    if cast != Cast::Untidy {
-        world.perhaps_cut_for_long()?;
+    if plot == Plot::Comebacks {
+        world.play_comebacks()?;
+    } else {
+        nemesis.strike(world)?;
+        world.perhaps_overload(&keys);
+        if plot == Plot::Upgrade {
+            nemesis.upgrade(world)?;
+        }
+        if cast != Cast::Untidy {
+            world.perhaps_cut_for_long()?;
+        }
     }
     nemesis.heal(world)?;
     world.run_for(300 + calm);

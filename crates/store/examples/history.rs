@@ -36,7 +36,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         rng.fill_bytes(&mut op);
         restorer.add(&Pack { position, rests_on: Cut::default(), ops: vec![op.into()], time: None })?;
     }
-    restorer.finish().await?;
+    restorer.finish([0]).await?;
 
     let node = ("a".into(), "a".into(), String::new());
     let layout = Arc::new(Layout::plan(ClusterId(1), Bytes::new(), Placement::Global, [node]));

@@ -1,7 +1,7 @@
 //! How far each log is known to be synced and saved, so that a start scans only what came after.
 //! It may be old or missing: that costs time, and no data.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::{Cut, Result, StreamId, codec, fail};
 use ogv_disk::Disk;
@@ -24,9 +24,10 @@ pub struct Catalog {
     /// All the packs of each group that is [closed](crate::message::Word::Closed). They have a file of their own.
     #[serde(skip)]
     pub closed: BTreeMap<u16, Cut>,
-    /// Whether the disk began empty and unmarked. An empty file says so, which no damage can spoil.
+    /// Set if the disk began empty, so that it lasts only while it has the node's newest mark. It lists the groups in which
+    /// it lasts all the same, because release 0.6 has counted on it there. It has a file of its own.
     #[serde(skip)]
-    pub began_empty: bool,
+    pub began_empty: Option<BTreeSet<u16>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,7 +38,9 @@ pub struct Kept {
 
 impl Catalog {
     pub fn read(disk: &dyn Disk) -> Result<Self> {
-        let began_empty = disk.read(BEGAN_EMPTY)?.is_some();
+        // Damage must not make a disk last.
+        let mut began_empty: Option<_> = read(disk, BEGAN_EMPTY)?;
+        began_empty = began_empty.or(disk.read(BEGAN_EMPTY)?.map(|_| BTreeSet::new()));
         Ok(Self { closed: read(disk, CLOSED)?, began_empty, ..read(disk, NAME)? })
     }
 
@@ -51,7 +54,12 @@ impl Catalog {
 
     /// This must be on an empty disk before any pack is.
     pub fn note_empty_beginning(disk: &dyn Disk) -> Result<()> {
-        Ok(disk.replace(BEGAN_EMPTY, &[])?)
+        write(disk, BEGAN_EMPTY, &Some(BTreeSet::<u16>::new()))
+    }
+
+    /// Whether the disk lasts in this group only with a mark.
+    pub fn needs_mark(&self, group: u16) -> bool {
+        self.began_empty.as_ref().is_some_and(|lasting| !lasting.contains(&group))
     }
 }
 

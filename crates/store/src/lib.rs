@@ -22,7 +22,7 @@ use futures::future::BoxFuture;
 use ogv_core::{Layout, NodeId, Result};
 use ogv_disk::Disk;
 pub use record::Record;
-pub use replica::AsOf;
+pub use replica::{AsOf, Assurance, Doubt};
 pub use restore::Restorer;
 pub use store::{Currency, Store};
 

@@ -9,6 +9,7 @@ use ogv_disk::Disk;
 use crate::Tuning;
 use crate::catalog::{Catalog, Kept};
 use crate::log::Log;
+use crate::message::Incarnation;
 use crate::packing::Packer;
 use crate::recent::weight;
 use crate::record::Mark;
@@ -49,8 +50,10 @@ impl Restorer {
         Ok(())
     }
 
-    pub async fn finish(self) -> Result<()> {
-        let mut catalog = Catalog::default();
+    /// The disk is then level with the `groups` that it holds, so even one that has got no stream has begun.
+    pub async fn finish(self, groups: impl IntoIterator<Item = u16>) -> Result<()> {
+        let incarnations = groups.into_iter().map(|group| (group, vec![Incarnation::default()])).collect();
+        let mut catalog = Catalog { incarnations, ..Catalog::default() };
         for (stream, mut restoring) in self.streams {
             let log = Log::open(&self.disk, stream)?;
             restoring.write_run(&log, stream)?;

@@ -12,18 +12,20 @@ use ogv_core::{Cut, Position, StreamId};
 use ogv_disk::{Disk, File};
 
 use crate::message::Incarnation;
-use crate::replica::Replica;
+use crate::replica::{Assurance, Replica};
 
-/// Pairs of numbers: the format and the group; the incarnation; and then each stream with its last pack.
+/// Pairs of numbers: the format, and the group with the assurance above it; the incarnation; and then each stream with its last pack.
 const NAME: &str = "tally";
 const FORMAT: u64 = 1;
 const PAIR: usize = 16;
 const HEAD: usize = 2;
+const ASSURANCES: [Assurance; 3] = [Assurance::None, Assurance::OneCopy, Assurance::Full];
 
 /// What the last process of this node has left.
 pub struct Left {
     pub group: u16,
     pub incarnation: Incarnation,
+    pub assurance: Assurance,
     pub held: Cut,
 }
 
@@ -31,7 +33,7 @@ pub struct Tally {
     /// It stays open, so that it can be emptied whatever becomes of its directory.
     file: Arc<dyn File>,
     /// Whose it is. `None` until this process has replaced or emptied what was left.
-    of: Option<Option<Incarnation>>,
+    of: Option<Option<(Incarnation, Assurance)>>,
     /// The number of each stream's pair, unless it is empty.
     places: Option<BTreeMap<StreamId, usize>>,
 }
@@ -56,6 +58,7 @@ impl Tally {
         Some(Left {
             group: group as u16,
             incarnation: Incarnation { generation, random },
+            assurance: *ASSURANCES.get((group >> u16::BITS) as usize)?,
             held: held.filter(|last| last.number > 0).collect(),
         })
     }
@@ -65,7 +68,9 @@ impl Tally {
         let whole = seat.whole_incarnation();
         let is_noted = match (self.of.replace(whole) == Some(whole), whole) {
             (true, _) => written.is_none_or(|stream| self.note(stream, seat).is_ok()),
-            (false, Some(incarnation)) => self.begin(group, incarnation, seat).is_ok(),
+            (false, Some((incarnation, assurance))) => {
+                self.begin(group, incarnation, assurance, seat).is_ok()
+            }
             (false, None) => false,
         };
         if !is_noted {
@@ -75,13 +80,19 @@ impl Tally {
     }
 
     /// The format is written last, so that half a tally is none.
-    fn begin(&mut self, group: u16, incarnation: Incarnation, seat: &Replica) -> io::Result<()> {
+    fn begin(
+        &mut self,
+        group: u16,
+        incarnation: Incarnation,
+        assurance: Assurance,
+        seat: &Replica,
+    ) -> io::Result<()> {
         let streams = seat.all_kept().map(|(stream, kept)| (stream.0, kept.end.packs));
         let pairs = [(incarnation.generation, incarnation.random)].into_iter().chain(streams);
         self.file.truncate(0)?;
         self.file.write_at(PAIR as u64, &Vec::from_iter(pairs.flat_map(encode)))?;
         self.places = Some(seat.all_kept().map(|(stream, _)| stream).zip(HEAD..).collect());
-        self.file.write_at(0, &encode((FORMAT, group.into())))
+        self.file.write_at(0, &encode((FORMAT, (assurance as u64) << u16::BITS | u64::from(group))))
     }
 
     fn note(&mut self, stream: StreamId, seat: &Replica) -> io::Result<()> {

@@ -68,6 +68,9 @@ pub enum ImportTerms {
         #[serde(deserialize_with = "codec::cut_short::<{ limits::SUBMISSIONS }, _, _, _>")]
         retractions: Vec<OpId>,
     },
+    /// With [`IfStale::Ignore`]. The operations are saved changes. Each that history has published, and that only nodes
+    /// have voided, is published anew. All are [`Saved::Stale`], as none is saved again.
+    LandAgain,
 }
 
 /// What the sender of a change asks of the node that drives it.
@@ -161,8 +164,8 @@ pub const AWAIT_EARLIER_COPY: &str =
 pub fn no_home() -> crate::Error {
     crate::error!(
         NoMajority,
-        "the cluster's home region is out of reach, and every change to several files, move and delete needs it";
-        "try again once it is back, or edit one file at a time"
+        "the cluster's home region is out of reach, or a seat that must be heard is, and every change to several files, move and delete needs it";
+        "try again once it is back, or edit one file at a time. An admin must start or replace the nodes that `ogv cluster status` shows as down"
     )
 }
 

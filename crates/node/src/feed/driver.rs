@@ -203,6 +203,7 @@ impl Driver {
 
     fn keep_news(&self, machine: &Machine, now: Instant) {
         let Some(as_of) = machine.as_of(Wait::Briefly) else { return };
+        self.feeds.store.note_current();
         let mut news = self.feeds.news.lock();
         if news.back().is_none_or(|(last, _)| *last + REVIEW / 2 <= as_of) {
             news.retain(|(at, _)| now < *at + FRESH);

@@ -164,7 +164,7 @@ impl Feeds {
     }
 
     pub fn frontier(&self) -> Frontier {
-        Frontier { health: self.store.health(), saved: self.store.frontier() }
+        Frontier { health: self.store.health_as_witness(), saved: self.store.frontier() }
     }
 
     /// The saved packs that the seats of a group hold, void or not.

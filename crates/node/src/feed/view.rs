@@ -151,17 +151,15 @@ impl Feeds {
             let (before, began) = (live.view.cut(), Instant::now());
             if self.store.is_readable() {
                 let (latest, known) = (self.latest(Wait::Briefly).await, self.known());
-                if latest.is_complete {
-                    self.store.note_current();
-                }
                 // A view that is ahead of every store has packs that are lost.
-                let is_known = if latest.is_complete {
+                let is_known = if latest.has_heard_all() {
                     known.covers(&opened_at)
                 } else {
                     self.machine.lock().has_heard_every_group()
                 };
                 let is_regional = self.machine.lock().routes().is_regional;
-                let may_be_cut_off = is_regional && !latest.is_complete && started.elapsed() > 2 * OVERDUE;
+                let may_be_cut_off =
+                    is_regional && !latest.has_heard_all() && started.elapsed() > 2 * OVERDUE;
                 let is_level = is_known
                     && (live.reach(&known).await.is_ok()
                         || live.view.cut().covers(&self.without_stranded(known.clone(), &latest.unheard)))

@@ -39,6 +39,8 @@ pub struct Load {
     pub stored: u64,
     pub used: u64,
     pub free: u64,
+    /// See [`Store::may_be_seated`](ogv_store::Store::may_be_seated).
+    pub may_be_seated: bool,
 }
 
 impl Load {
@@ -209,7 +211,7 @@ pub fn retire_filling(layout: &mut Layout, loads: &BTreeMap<NodeId, Load>) {
         |other: usize| layout.placement == Placement::Global || region(other) == region(index);
     if groups.iter().any(|&(other, load)| has_room(load) && can_take_over(other)) {
         layout.groups[index].retired = true;
-        layout.open_groups(|id| loads.get(&id).is_some_and(has_room));
+        layout.open_groups(|id| loads.get(&id).is_some_and(|it| has_room(it) && it.may_be_seated));
     }
 }
 
@@ -239,7 +241,8 @@ mod tests {
                 layout.node(id).shards.iter().map(|it| (it, each + if it == HOT { hot } else { 0.0 }));
             let pieces = BTreeMap::from_iter(costs.map(|(shard, cost)| (shard, (cost * 1e4) as u64)));
             let as_hub = if layout.takes_writes(id) { 0.2 } else { 0.0 };
-            (id, Load { busy: as_hub + pieces.values().sum::<u64>() as f64 / 1e4, pieces, ..Load::default() })
+            let busy = as_hub + pieces.values().sum::<u64>() as f64 / 1e4;
+            (id, Load { busy, pieces, may_be_seated: true, ..Load::default() })
         };
         layout.members().map(load).collect()
     }

@@ -56,6 +56,7 @@ impl Balancer {
             stored,
             used,
             free,
+            may_be_seated: self.status.store.may_be_seated(),
         };
         Some(load).filter(|_| status.health == Health::Ready && status.layout_version == layout_version)
     }

@@ -1,5 +1,6 @@
 //! A change's way from what an agent states to what became of it.
 
+pub(crate) mod again;
 pub(crate) mod attempt;
 pub(crate) mod change;
 pub(crate) mod check;

@@ -133,7 +133,7 @@ async fn restore(nodes: &Path, layout: &mut Layout, files: &[PathBuf]) -> Result
     let mut restorers = Vec::new();
     for id in layout.ids() {
         let directory = nodes.join(&layout.node(id).name).join(super::DATA);
-        data::call_new(&directory, layout, id)?;
+        data::claim(&directory, layout, id)?;
         restorers.push(Restorer::new(Arc::new(RealDisk::new(&directory)?)));
     }
     layout.genesis = genesis.bytes.clone();
@@ -156,8 +156,9 @@ async fn restore(nodes: &Path, layout: &mut Layout, files: &[PathBuf]) -> Result
         replay(&genesis, chain.packs().map(copy), Part::WHOLE).map(|_| (restorers, adopted))
     });
     let (restorers, adopted) = copied.await?;
-    for restorer in restorers {
-        restorer.finish().await?;
+    for (id, restorer) in layout.ids().zip(restorers) {
+        let held = (0..).zip(&layout.groups).filter(|(_, group)| group.holders().any(|it| it == id));
+        restorer.finish(Vec::from_iter(held.map(|(index, _)| index))).await?;
     }
     layout.adopted = adopted.into_iter().collect();
     Ok(())

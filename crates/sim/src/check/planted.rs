@@ -16,7 +16,7 @@ fn verdict(
 ) -> String {
     for seed in seeds {
         let mut world = World::new(seed);
-        let packs = scenario::play(&mut world, cast, false).unwrap();
+        let packs = scenario::play(&mut world, cast, scenario::Plot::Faults).unwrap();
         if spoil(&mut world, &packs) {
             return promises(&world, &packs).unwrap_err().to_string();
         }

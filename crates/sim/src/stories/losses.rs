@@ -187,9 +187,12 @@ fn late_volumes_hide_no_acknowledged_write() {
         let holders = Vec::from_iter(world.layout().groups[0].holders().map(|node| node.0));
         let (late, others) = holders.split_at(if placement == Placement::Global { 2 } else { 3 });
         world.snapshot(late);
-        world.restart_on(late, |_, node| crate::marking::unmarked_disk(node.0.into()));
+        // One at a time, so that each gets its share back, and the group goes on writing.
+        for &node in late {
+            world.restart_on(&[node], |_, node| crate::marking::unmarked_disk(node.0.into()));
+            world.converge().unwrap();
+        }
         world.await_alarm("began on empty disks");
-        world.converge().unwrap();
         let writer = fresh(&clients[0]).on_node(NodeId(late[0]));
         world.create(0, &writer, "meanwhile");
 

@@ -26,6 +26,10 @@ fn the_promises_hold_for_users() {
         assert!(counts.0[what] > fewest * runs.len(), "{counts:?}");
     }
     assert!(counts.0["overloads"] > 2 && counts.0["upgrades"] > 2, "{counts:?}");
+    for what in ["starts on snapshots", "starts on mount points", "disks with a pending attempt"] {
+        assert!(counts.0[what] > 10, "{counts:?}");
+    }
+    assert!(counts.0["disks replaced with no admin"] > 5, "{counts:?}");
 }
 
 #[test]

@@ -1,7 +1,6 @@
 //! Which packs may have crossed one of this seat's own: been acknowledged, and followed by a question for all that was
 //! acknowledged, whose answer lacks the own pack. See "Packs that cross" in `docs/replication.md` for why this is all.
 
-use ogv_core::api::Health;
 use ogv_core::{Cut, Position};
 
 use super::Replica;
@@ -20,8 +19,7 @@ pub enum Crossing {
 impl Replica {
     /// `number` is of a pack of this node's own stream, which it knows to be saved.
     pub fn crossing(&self, number: u64) -> Crossing {
-        if self.majority != 2 || self.health() != Health::Ready || self.links.iter().any(|link| !link.seated)
-        {
+        if self.majority != 2 || !self.is_ready_witness() || self.links.iter().any(|link| !link.seated) {
             return Crossing::Unknown;
         }
         if self.links.iter().all(|link| link.session.vouched_for < number) {

@@ -6,7 +6,7 @@ use ogv_core::api::Health;
 use ogv_core::{Position, StreamId};
 
 use super::link::Link;
-use super::{Output, Replica, needed};
+use super::{Assurance, Output, Replica, needed};
 use crate::message::Incarnation;
 use crate::record::Mark;
 use crate::tally::Left;
@@ -50,9 +50,10 @@ impl Replica {
         }
     }
 
-    /// This one, if it has all that was ever counted on its behalf.
-    pub fn whole_incarnation(&self) -> Option<Incarnation> {
-        (self.standing.ready || self.standing.resumes).then(|| self.incarnations[self.me])
+    /// This one and its assurance, if it has all that was ever counted on its behalf.
+    pub fn whole_incarnation(&self) -> Option<(Incarnation, Assurance)> {
+        let is_whole = self.standing.ready && self.has_its_share || self.standing.resumes;
+        is_whole.then(|| (self.incarnations[self.me], self.assurance))
     }
 
     /// Takes the next incarnation. One that resumes comes right after the last, so that any other since then fences it.
@@ -63,12 +64,14 @@ impl Replica {
                 && left.incarnation >= known
                 && left.held.iter().all(|last| self.held(last.stream) >= last.number)
         };
-        let resumed = left.filter(is_current).and_then(|Left { incarnation: last, .. }| {
-            Some(Incarnation { random: last.random.checked_add(1 + (random >> 40))?, ..last })
+        let resumed = left.filter(is_current).and_then(|Left { incarnation: last, assurance, .. }| {
+            Some((Incarnation { random: last.random.checked_add(1 + (random >> 40))?, ..last }, assurance))
         });
-        self.standing.resumes = resumed.is_some();
-        self.incarnations[self.me] =
-            resumed.unwrap_or(Incarnation { generation: known.generation + 1, random });
+        self.incarnations[self.me] = Incarnation { generation: known.generation + 1, random };
+        if let Some((next, assurance)) = resumed {
+            (self.incarnations[self.me], self.assurance) = (next, self.assurance.max(assurance));
+            (self.standing.resumes, self.has_its_share) = (true, true);
+        }
     }
 
     /// Whether views may go by its frontier. Full disks stop no read, though it vouches for nothing while they hold it up.
@@ -88,15 +91,6 @@ impl Replica {
 
     pub(super) fn lacks(&self, last: &Position) -> bool {
         self.held(last.stream) < needed(&self.given_up, *last).number
-    }
-
-    /// A blank copy knows nothing, so it counts only with all the others.
-    pub(super) fn has_all_of_a_copy(&self) -> bool {
-        let mut copies = self.links.iter().filter(|link| !link.seated);
-        let has_all =
-            |link: &Link| link.greeted_with.as_ref().is_some_and(|it| !it.iter().any(|it| self.lacks(it)));
-        let knows = |link: &Link| link.session.confirmed && !link.session.was_blank;
-        copies.clone().all(has_all) || copies.any(|link| has_all(link) && knows(link))
     }
 
     /// Whether a copy had packs at its greeting that this seat has yet to get, or is within reach and has not been greeted.
@@ -149,7 +143,7 @@ impl Replica {
     /// For a group that was opened while this node served, and so has had no packs before.
     pub fn note_new_group(&mut self) {
         if self.is_seated() {
-            (self.is_assured, self.is_founded) = (true, true);
+            (self.assurance, self.is_founded, self.has_its_share) = (Assurance::Full, true, true);
             self.end_blankness();
         }
     }
@@ -227,7 +221,7 @@ impl Replica {
     pub(super) fn review_standing(&mut self) {
         self.review_founding();
         // A copy that is not blank assures others, and itself after a restart.
-        if self.is_blank && !self.is_seated() && self.is_assured && self.has_been_current() {
+        if self.is_blank && !self.is_seated() && self.assurance > Assurance::None && self.has_been_current() {
             self.end_blankness();
         }
         if self.standing.ready || self.is_fenced() || !self.is_seated() {

@@ -4,6 +4,7 @@
 //! only between the two incarnations that said and heard it. A node that lost its disk therefore finds,
 //! in the first report of each peer, everything that was ever counted on its behalf.
 
+mod assurance;
 mod copying;
 mod crossing;
 mod joining;
@@ -17,6 +18,7 @@ mod writing;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+pub use assurance::{Assurance, Doubt};
 use copying::Stream;
 pub use crossing::Crossing;
 use joining::Standing;
@@ -140,13 +142,15 @@ pub struct Replica {
     is_blank: bool,
     /// It is no longer blank, but the next start would not know.
     awaits_catalog: bool,
-    /// It has all that a copy had since the seats last started together, so their disks are not all old ones.
-    /// A blank copy has had nothing, so it needs that of another holder too.
-    is_assured: bool,
+    assurance: Assurance,
+    /// See [`Layout::awaited_holders`](ogv_core::Layout::awaited_holders).
+    abroad: Vec<NodeId>,
     is_retired: bool,
     is_new_disk: bool,
     /// See [`provisional`].
     is_provisional: bool,
+    /// No volume is hiding a pack that was acknowledged on this seat's vote, and that it lacks.
+    has_its_share: bool,
     /// The group is known to have begun, on this disk or another's. Until then a seat does not serve.
     is_founded: bool,
     /// See [`Word::Closed`].
@@ -205,7 +209,13 @@ impl Replica {
             majority: group.majority(),
             is_blank: incarnations.is_empty(),
             awaits_catalog: false,
-            is_assured: group.copies.is_empty() || me >= group.seats.len() && !incarnations.is_empty(),
+            assurance: match me < group.seats.len() {
+                true if group.copies.is_empty() => Assurance::Full,
+                false if !incarnations.is_empty() => Assurance::OneCopy,
+                _ => Assurance::None,
+            },
+            abroad: Vec::new(),
+            has_its_share: !is_provisional,
             is_retired: false,
             is_new_disk,
             is_provisional,
@@ -254,8 +264,9 @@ impl Replica {
         self.incarnations.resize(self.links.len() + 1, Incarnation::default());
     }
 
-    pub fn set_losses(&mut self, firsts: Vec<Position>) {
-        self.given_up = firsts;
+    /// Takes what the layout says besides: the first pack of each accepted loss, and the holders of which a write needs one.
+    pub fn set_terms(&mut self, losses: Vec<Position>, abroad: Vec<NodeId>) {
+        (self.given_up, self.abroad) = (losses, abroad);
     }
 
     pub fn step(&mut self, now: Duration, input: Input) -> Vec<Output> {
@@ -278,10 +289,7 @@ impl Replica {
         }
         self.review_standing();
         self.review_witnesses();
-        self.is_assured = self.is_assured
-            || self.is_closed
-            || self.has_all_of_a_copy()
-            || self.has_all_of_an_assured_seat();
+        self.review_assurance();
         for link in 0..self.links.len() {
             if self.links[link].report_is_due(self.now) {
                 self.tell(link, None);
@@ -398,7 +406,7 @@ impl Replica {
             is_founded: self.is_founded,
             is_full: self.is_full(),
             is_retired: self.is_retired,
-            is_assured: self.is_assured,
+            is_assured: self.assurance == Assurance::Full,
             has_stalled: self.has_stalled(),
             is_publishing: self.is_publishing(),
             clock: self.clock,

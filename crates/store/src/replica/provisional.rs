@@ -4,14 +4,60 @@
 //! nothing else tells a new disk from a mount point. A provisional holder copies, votes and serves. But a pack enters no
 //! frontier, and so is not acknowledged, before a lasting disk has it. A provisional copy does not even take it before then,
 //! so that it can go by its disk when it starts in a partition.
+//!
+//! The volume may also have packs that were acknowledged on this seat's vote: its *share*. The seat has those again once it has
+//! copied from every seat that can have voted with it, provided that those have their own. Until then it counts as
+//! recovering. A group in which most seats are so takes no writes, as those could contradict what is hidden.
 
 use std::time::Duration;
 
 use ogv_core::StreamId;
+use ogv_core::api::Health;
 
 use super::Replica;
+use super::link::Link;
+
+impl Link {
+    fn has_its_share(&self) -> bool {
+        self.session.is_lasting
+            || self.session.confirmed && self.witnesses.was_ready_since(self.session.began)
+    }
+}
 
 impl Replica {
+    pub fn is_provisional(&self) -> bool {
+        self.is_provisional
+    }
+
+    /// Whether it has all that was ever counted on its behalf.
+    pub fn is_ready_witness(&self) -> bool {
+        self.health() == Health::Ready && self.has_its_share
+    }
+
+    pub(super) fn review_share(&mut self) {
+        if self.has_its_share || self.health() != Health::Ready {
+            return;
+        }
+        let is_copied = |link: &Link| link.has_its_share() && self.has_all_of(link);
+        let mut abroad = self.links.iter().filter(|link| self.abroad.contains(&link.node));
+        // A write that waits for another region is on a holder there, too.
+        let is_awaiting = !self.abroad.is_empty() && !self.abroad.contains(&self.own.stream.writer());
+        self.has_its_share = self.is_closed
+            || self.seats > 1 && self.links.iter().filter(|link| link.seated).all(is_copied)
+            || is_awaiting && abroad.all(is_copied);
+    }
+
+    /// How many seats may lack their share, of this one and those that are `counted`.
+    pub(super) fn seats_without_share(&self, counted: impl Fn(&Link) -> bool) -> usize {
+        let others = self.links.iter().filter(|link| link.seated && !link.has_its_share() && counted(link));
+        usize::from(self.is_seated() && !self.has_its_share) + others.count()
+    }
+
+    /// Whether most seats are known to be on disks that may hide their shares.
+    pub fn may_be_hiding_packs(&self) -> bool {
+        !self.is_closed && self.seats_without_share(|link| link.session.confirmed) >= self.majority
+    }
+
     /// Whether this is one of so many provisional seats that their group's writes hang on a minority, or on a copy.
     pub fn awaits_mark(&self) -> bool {
         let others = self.links.iter().filter(|link| link.seated && link.session.is_provisional());
@@ -60,7 +106,7 @@ impl Replica {
     }
 
     pub(super) fn marked(&mut self) {
-        (self.is_new_disk, self.is_provisional) = (true, false);
+        (self.is_new_disk, self.is_provisional, self.has_its_share) = (true, false, true);
         self.settle_unannounced();
         self.report_to_all_now();
     }

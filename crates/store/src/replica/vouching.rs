@@ -16,7 +16,7 @@ use ogv_core::{Cut, Position, StreamId};
 use serde::{Deserialize, Serialize};
 
 use super::link::Link;
-use super::{Output, Replica, Stream, needed};
+use super::{Assurance, Doubt, Output, Replica, Stream, needed};
 use crate::message::{Report, Word};
 
 /// Answers that are kept until their packs have come. A holder that is further behind skips some.
@@ -32,14 +32,13 @@ pub struct AsOf<T> {
     /// All that a ready seat of this region had voted for or knew to be saved. With it comes a hash of the incarnations
     /// that this seat knew.
     pub nearby: Option<(T, u64)>,
-    /// The seats that proved `acknowledged` have all restarted since they heard from a copy, so their disks may be old.
-    /// Or one of them has stalled in publishing, and a seat that gives no word may have voted for that.
-    pub is_doubtful: bool,
+    /// Why the seats that proved these times may be wrong.
+    pub doubt: Option<Doubt>,
 }
 
 impl<T> Default for AsOf<T> {
     fn default() -> Self {
-        Self { acknowledged: None, saved: None, nearby: None, is_doubtful: false }
+        Self { acknowledged: None, saved: None, nearby: None, doubt: None }
     }
 }
 
@@ -49,13 +48,15 @@ impl<T: Copy + Ord> AsOf<T> {
             acknowledged: self.acknowledged.and_then(&convert),
             saved: self.saved.and_then(&convert),
             nearby: self.nearby.and_then(|(time, seats)| Some((convert(time)?, seats))),
-            is_doubtful: self.is_doubtful,
+            doubt: self.doubt,
         }
     }
 
     pub fn join(&mut self, other: Self) {
         if other.acknowledged > self.acknowledged {
-            self.is_doubtful = other.is_doubtful;
+            self.doubt = other.doubt;
+        } else if other.saved > self.saved {
+            self.doubt = self.doubt.max(other.doubt);
         }
         self.acknowledged = self.acknowledged.max(other.acknowledged);
         self.saved = self.saved.max(other.saved);
@@ -95,10 +96,25 @@ pub struct Witness {
     sure: Option<Duration>,
     /// The best of those answers.
     best: Option<Word>,
+    /// Whether it was assured at any of them, and at the last.
     was_assured: bool,
+    is_assured: bool,
 }
 
 impl Witnesses {
+    pub fn was_assured(&self) -> bool {
+        self.acknowledged.was_assured
+    }
+
+    pub fn is_assured(&self) -> bool {
+        self.acknowledged.is_assured
+    }
+
+    /// Whether all is here that the seat had at some time after `moment`, when it was ready.
+    pub fn was_ready_since(&self, moment: Duration) -> bool {
+        self.acknowledged.ready >= Some(moment)
+    }
+
     pub fn forget_awaited(&mut self) {
         self.acknowledged.awaited.clear();
         self.saved.awaited.clear();
@@ -122,7 +138,7 @@ impl Witness {
             self.ready = self.ready.max((word >= Word::Ready).then_some(at));
             self.sure = self.sure.max((word >= Word::Ready && !has_stalled_publishing).then_some(at));
             self.best = self.best.max(Some(word));
-            self.was_assured |= is_assured;
+            (self.was_assured, self.is_assured) = (self.was_assured || is_assured, is_assured);
         }
         self.awaited.len() < before
     }
@@ -135,9 +151,13 @@ impl Replica {
         match self.health() {
             _ if !self.undecided.is_empty() => Word::None,
             _ if self.is_closed => Word::Closed,
+            Health::Ready if !self.has_its_share => Word::Recovering,
             // A lone seat that starts on an old disk has nobody to tell it that it has had its last word.
             Health::Ready
-                if self.is_retired && self.is_assured && self.seats > 1 && self.unsaved_packs() == 0 =>
+                if self.is_retired
+                    && self.assurance > Assurance::None
+                    && self.seats > 1
+                    && self.unsaved_packs() == 0 =>
             {
                 Word::Last
             }
@@ -152,7 +172,8 @@ impl Replica {
         let known = |&stream| Position { stream, number: self.streams[&stream].saved };
         let word = if self.is_seated() { self.word() } else { Word::None };
         let has_stalled_publishing = self.has_stalled() && self.is_publishing();
-        let said = Testimony { at: now, word, is_assured: self.is_assured, has_stalled_publishing };
+        let is_assured = self.assurance == Assurance::Full;
+        let said = Testimony { at: now, word, is_assured, has_stalled_publishing };
         self.witness.hear(said, self.unannounced.iter().map(known));
         self.witness.review(&self.streams, &self.given_up);
         let seats = self.incarnations.iter().fold(0, |all, it| all ^ it.random.wrapping_add(it.generation));
@@ -163,11 +184,12 @@ impl Replica {
         let own_word = if has_stalled_publishing { word.min(Word::Recovering) } else { word };
         let sure = self.proven((own_word, own_time), |it| (it.acknowledged.sure, it.acknowledged.serving));
         let may_miss_a_publication = !self.is_closed && sure < likely && !self.expects_every_word(sure, now);
+        let doubt = self.doubt_about_disks();
         self.as_of.join(AsOf {
             acknowledged: for_good.or(if may_miss_a_publication { likely } else { sure }),
             saved: for_good.or(self.by_majority(unsaved_since, |it| &it.saved)),
-            is_doubtful: !self.is_assured || may_miss_a_publication,
-            nearby: self.witness.ready.map(|time| (time, seats)),
+            doubt: doubt.or(may_miss_a_publication.then_some(Doubt::Publication)),
+            nearby: self.witness.ready.filter(|_| doubt.is_none()).map(|time| (time, seats)),
         });
         self.as_of
     }
@@ -188,13 +210,9 @@ impl Replica {
 
     /// Whether it has all that some seat had once that was ready, which was blank when they met.
     pub(super) fn has_all_of_a_ready_blank_seat(&self) -> bool {
-        self.links.iter().any(|link| {
-            link.session.was_blank && link.witnesses.acknowledged.ready >= Some(link.session.began)
-        })
-    }
-
-    pub(super) fn has_all_of_an_assured_seat(&self) -> bool {
-        self.links.iter().any(|link| link.seated && link.witnesses.acknowledged.was_assured)
+        self.links
+            .iter()
+            .any(|link| link.session.was_blank && link.witnesses.was_ready_since(link.session.began))
     }
 
     pub fn is_closed(&self) -> bool {

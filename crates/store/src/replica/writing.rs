@@ -57,6 +57,12 @@ impl Replica {
         if self.links.iter().any(|link| link.seated && link.session.is_retired) {
             fail!(Unavailable, "this node's replica group is retired; try another node");
         }
+        if self.may_be_hiding_packs() {
+            fail!(
+                NoMajority, "most seats of this replica group began on empty disks, so volumes that are not mounted may have its newest work";
+                "mount those, or mark the disks: see `ogv cluster status`"
+            );
+        }
         if !self.can_secure(now) {
             fail!(
                 NoMajority, "most seats of this replica group began on empty disks, and no other disk of the group takes writes";

@@ -26,7 +26,7 @@ use crate::message::{self, Answer, Message, Report, Telling, Word};
 use crate::packing::{Packer, Unpacker};
 use crate::recent::Recent;
 use crate::record::total_bytes;
-use crate::replica::{AsOf, Crossing, Input, Replica, Start, Ticket};
+use crate::replica::{AsOf, Assurance, Crossing, Input, Replica, Start, Ticket};
 use crate::tally::Tally;
 use crate::{Config, Peers, Tuning};
 
@@ -38,8 +38,8 @@ const MAJORITY_ALARM: Duration = Duration::from_secs(15);
 const STALL_ALARM: Duration = Duration::from_secs(15);
 /// How long an alarm tells of a repair, so that someone sees it.
 const REPAIR_ALARM: Duration = Duration::from_secs(600);
-const UNMARKED: &str = "most seats of this replica group began on empty disks, which may be mount points, so each write needs \
-    a holder that did not. If their volumes are late, mount those and restart. If these disks are to stay, run each seat's \
+const UNMARKED: &str = "most seats of this replica group began on empty disks, which may be mount points, so its writes \
+    and complete answers can stop. If their volumes are late, mount those and restart. If these disks are to stay, run each seat's \
     `ogv node FOLDER [--data DIR]` once with `--new-disk`";
 const OPEN_LOGS: usize = 64;
 const DISK_READS_AT_ONCE: usize = 16;
@@ -149,8 +149,13 @@ impl State {
         self.writing.values().min().map_or(Duration::ZERO, Instant::elapsed)
     }
 
+    /// Whether the disk would be provisional in a group that it has not been in yet.
+    fn lacks_mark(&self) -> bool {
+        !self.is_new_disk && self.unclaimed.as_ref().is_some_and(|it| it.began_empty.is_some())
+    }
+
     fn is_provisional(&self) -> bool {
-        !self.is_new_disk && self.unclaimed.as_ref().is_some_and(|it| it.began_empty)
+        self.replicas.values().any(Replica::is_provisional) || self.replicas.is_empty() && self.lacks_mark()
     }
 
     fn replica_of(&self, stream: StreamId) -> Option<(u16, &Replica)> {
@@ -290,8 +295,8 @@ impl Store {
 
     /// Gives each group that the layout has this node hold a replica, once the logs have been recovered.
     fn join_groups(&self, state: &mut State) {
-        let is_provisional = state.is_provisional();
-        let State { layout, replicas, random, is_new_disk, tally, unclaimed: Some(catalog), .. } = state
+        let State { layout, abroad, replicas, random, is_new_disk, tally, unclaimed: Some(catalog), .. } =
+            state
         else {
             return;
         };
@@ -309,7 +314,7 @@ impl Store {
                         stream: self.stream,
                         random: *random,
                         is_new_disk: *is_new_disk,
-                        is_provisional,
+                        is_provisional: !*is_new_disk && catalog.needs_mark(index),
                         incarnations: catalog.incarnations.remove(&index).unwrap_or_default(),
                         streams: catalog.streams.extract_if(.., in_group).collect(),
                         left: tally.as_ref().and_then(Tally::left).filter(|it| it.group == index),
@@ -322,13 +327,36 @@ impl Store {
                     }
                     replica
                 })
-                .set_losses(layout.losses().collect());
+                .set_terms(layout.losses().collect(), abroad[usize::from(index)].clone());
         }
     }
 
     /// Says that this node has heard from every group under the newest layout.
     pub fn note_current(&self) {
         self.has_been_current.store(true, Ordering::SeqCst);
+    }
+
+    /// Whether a group that this node were given a seat in now could begin, and take writes.
+    pub fn may_be_seated(&self) -> bool {
+        let state = self.state.lock();
+        state.is_new_disk || !state.lacks_mark() && self.has_been_current.load(Ordering::SeqCst)
+    }
+
+    /// As [`Store::health`], but a seat is `recovering` while a volume may hide packs that it has voted for.
+    pub fn health_as_witness(&self) -> Health {
+        let is_hiding = self.state.lock().seat().is_ok_and(|(_, it)| !it.is_ready_witness());
+        match self.health() {
+            Health::Ready if is_hiding => Health::Recovering,
+            health => health,
+        }
+    }
+
+    /// How sure this node's seat is that its frontier has all that it has sealed before its start, and that may yet be saved.
+    pub fn assurance(&self) -> Assurance {
+        if self.is_copying_back() {
+            return Assurance::None;
+        }
+        self.state.lock().seat().map_or(Assurance::None, |(_, it)| it.assurance())
     }
 
     /// Whether a copy that this node keeps still lacks what was acknowledged before it started.
@@ -440,12 +468,14 @@ impl Store {
     }
 
     pub fn metrics(&self) -> Vec<(&'static str, f64)> {
-        let state = self.state.lock();
+        let (may_be_seated, state) = (self.may_be_seated(), self.state.lock());
         let sum = |of: fn(&Replica) -> u64| state.replicas.values().map(of).sum::<u64>() as f64;
         let total = |counter: &AtomicU64| counter.load(Ordering::Relaxed) as f64;
         vec![
             ("store_bytes", sum(|replica| replica.all_kept().map(|(_, kept)| kept.end.bytes).sum())),
             ("store_disk_unmarked", f64::from(state.is_provisional())),
+            ("store_may_be_seated", f64::from(may_be_seated)),
+            ("store_may_hide_packs", sum(|replica| replica.may_be_hiding_packs().into())),
             ("store_streams", sum(|replica| replica.all_kept().count() as u64)),
             ("store_packs_unsaved", sum(|replica| replica.unsaved_packs() as u64)),
             ("store_packs_behind", sum(Replica::packs_behind)),

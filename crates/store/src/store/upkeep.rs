@@ -97,10 +97,10 @@ impl Store {
             catalog.streams.entry(stream).or_default();
         }
         let is_empty = catalog.streams.is_empty() && catalog.incarnations.values().all(Vec::is_empty);
-        if is_empty && !catalog.began_empty && !self.state.lock().is_new_disk {
+        if is_empty && catalog.began_empty.is_none() {
             let disk = self.disk.clone();
             blocking(move || Catalog::note_empty_beginning(&*disk)).await?;
-            catalog.began_empty = true;
+            catalog.began_empty.get_or_insert_default();
         }
         for (&stream, kept) in &mut catalog.streams {
             let log = self.open(stream)?.log;

@@ -30,7 +30,7 @@ async fn a_backup_restored_on_one_seat_reaches_the_others() {
         group.written.insert(pack.position, pack.ops);
     }
     assert_eq!(restorer.add(&pack(302)).unwrap_err().code, Code::Invalid);
-    restorer.finish().await.unwrap();
+    restorer.finish([0]).await.unwrap();
 
     group.disks[1] = group.disks[1].after_power_loss();
     (0..3).for_each(|node| group.start(node));

@@ -4,7 +4,8 @@ use std::mem::replace;
 use std::time::Duration;
 
 use ogv_core::api::Health;
-use ogv_disk::MemoryDisk;
+use ogv_disk::{Disk, MemoryDisk};
+use ogv_store::{Assurance, Doubt};
 use tokio::time::sleep;
 
 use crate::group::{Group, layout};
@@ -49,15 +50,89 @@ async fn start_unmounted(group: &mut Group, late: &[u16]) -> Vec<MemoryDisk> {
     volumes
 }
 
+/// The same, one at a time, so that the group goes on writing.
+async fn start_unmounted_in_turn(group: &mut Group, late: &[u16]) -> Vec<MemoryDisk> {
+    let mut volumes = Vec::new();
+    for &node in late {
+        volumes.extend(start_unmounted(group, &[node]).await);
+        sleep(Duration::from_secs(1)).await;
+    }
+    group.not_called_new = late.to_vec();
+    volumes
+}
+
+fn doubts(group: &Group) -> Vec<Option<Doubt>> {
+    group.running().map(|it| it.news().1[0].as_of.doubt).collect()
+}
+
 #[tokio::test(start_paused = true)]
-async fn what_seats_on_mount_points_acknowledge_outlasts_the_mount() {
+async fn seats_that_begin_empty_together_take_no_write_and_are_doubted_until_they_are_marked() {
     let shapes =
         [(3, 0, &[0, 1][..]), (3, 1, &[0, 1, 2]), (3, 2, &[0, 1, 2, 3]), (2, 1, &[0, 1]), (1, 1, &[0])];
-    for (seed, (seats, copies, late)) in (0..20).flat_map(|seed| shapes.map(|shape| (seed, shape))) {
-        let (mut group, lasting) = (Group::new(seed, seats, copies).await, seats + copies - 1);
+    for (seats, copies, late) in shapes {
+        let mut group = Group::with_memories(1, seats, copies, true).await;
         group.save(0, 3).await;
         group.settle().await;
-        let volumes = start_unmounted(&mut group, late).await;
+        start_unmounted(&mut group, late).await;
+        for _ in 0..2 {
+            sleep(Duration::from_secs(5)).await;
+            assert!(doubts(&group).iter().all(|it| *it == Some(Doubt::MountPoints)), "{late:?}");
+            assert!(late.iter().all(|&node| group.store(node).assurance() == Assurance::None));
+            assert!(!takes_writes(&group).await);
+            late.iter().for_each(|&node| drop(group.stop(node)));
+            late.iter().for_each(|&node| group.start(node));
+        }
+        late.iter().for_each(|&node| group.store(node).note_new_disk());
+        assert!(takes_writes(&group).await);
+        assert!(doubts(&group).iter().all(Option::is_none), "{late:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn seats_on_old_disks_are_fully_assured_only_by_every_copy() {
+    for seats in 1..=3 {
+        let mut group = Group::new(1, seats, 2).await;
+        group.save(0, 3).await;
+        group.settle().await;
+        sleep(Duration::from_secs(2)).await;
+        (0..seats + 2).for_each(|node| drop(group.stop(node)));
+        (0..seats).for_each(|node| group.start(node));
+        let steps =
+            [(Assurance::None, Some(Doubt::OldDisks)), (Assurance::OneCopy, None), (Assurance::Full, None)];
+        for (expected, next) in steps.into_iter().zip(seats..) {
+            sleep(Duration::from_secs(5)).await;
+            assert_eq!((group.store(0).assurance(), doubts(&group)[0]), expected);
+            (next < seats + 2).then(|| group.start(next));
+        }
+    }
+}
+
+/// These are the bytes of release 0.6, which must also be able to read what is written now.
+#[tokio::test(start_paused = true)]
+async fn a_disk_lasts_in_the_groups_that_its_note_of_an_empty_beginning_lists() {
+    let note = |body: &[u8]| [body, &crc32fast::hash(body).to_le_bytes()].concat();
+    let (no_group, first_group) = (note(&[1, 1, 0]), note(&[1, 1, 1, 0]));
+    let mut group = Group::new(6, 3, 0).await;
+    start_unmounted(&mut group, &[0]).await;
+    assert_eq!(group.disks[0].read("packs/began-empty").unwrap().as_ref(), Some(&no_group));
+    for (bytes, is_unmarked) in [(first_group, 0.0), (no_group, 1.0), (b"damaged".to_vec(), 1.0)] {
+        drop(group.stop(0));
+        group.disks[0].replace("packs/began-empty", &bytes).unwrap();
+        group.start(0);
+        group.settle().await;
+        assert_eq!(group.metric(0, "store_disk_unmarked"), is_unmarked);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_seats_on_mount_points_acknowledge_outlasts_the_mount() {
+    let shapes = [(3, 0, &[0, 1][..]), (3, 1, &[0, 1, 2]), (3, 2, &[0, 1, 2, 3]), (2, 1, &[0, 1])];
+    for (seed, (seats, copies, late)) in (0..20).flat_map(|seed| shapes.map(|shape| (seed, shape))) {
+        let mut group = Group::with_memories(seed, seats, copies, true).await;
+        let lasting = seats + copies - 1;
+        group.save(0, 3).await;
+        group.settle().await;
+        let volumes = start_unmounted_in_turn(&mut group, late).await;
         let mut acknowledged = vec![group.save(0, 3).await];
         if seed % 2 == 0 {
             late.iter().for_each(|&node| drop(group.stop(node)));
@@ -122,7 +197,7 @@ async fn an_unmarked_copy_that_starts_alone_has_what_a_lasting_disk_has_and_no_m
         let mut group = Group::new(5, 3, 1).await;
         group.save(0, 3).await;
         group.settle().await;
-        start_unmounted(&mut group, late).await;
+        start_unmounted_in_turn(&mut group, late).await;
         let secured = group.save(0, 3).await;
         group.until("copied", |it| it.store(3).frontier().contains(secured)).await;
         let under_way = group.append(0).await.unwrap();

@@ -51,7 +51,9 @@ pub async fn run(client: &Client, files: &[PathBuf], overrides_rules: bool, cx: 
     }
     // One that has stopped may never get further.
     revoke_foreign_nodes(client, &own_nodes, &survey).await?;
-    let held = client.hold_what_an_import_splits(None, |ops| among(ops, files)).await?;
+    let stand_ins = client.land_what_an_import_publishes(|ops| among(ops, files)).await?;
+    let imported = |ops: &BTreeSet<OpId>| Ok(&among(ops, files)? | &(ops & &stand_ins));
+    let held = client.hold_what_an_import_splits(None, imported).await?;
     let sent = sent.inspect_err(|_| held.iter().for_each(|claim| output::warn(&is_held(claim))))?;
     rules.end();
     let token = client.token().to_string();

@@ -13,7 +13,7 @@ use ogv_server::{ClusterDir, Config, Host, check_distinct, node_named};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
-use super::{connect, local, outlive, plan};
+use super::{connect, local, marks, outlive, plan};
 use crate::context::Context;
 use crate::output;
 
@@ -69,6 +69,9 @@ pub struct Retire {
     /// Its number, as `cluster status` shows
     #[arg(long)]
     group: usize,
+    /// Retire it though a seat is down. Until all its seats have run together, a second that fails stops changes to several files
+    #[arg(long)]
+    force: bool,
 }
 
 /// Give a node's place to a machine at another address
@@ -152,7 +155,7 @@ async fn seat_ready(client: &Client, is_free: impl Fn(&Layout, NodeId) -> bool) 
     let (statuses, old) = (client.status().await?, client.cluster().layout());
     let is_ready = |id| statuses.iter().any(|it| it.node == id && it.health == Health::Ready);
     change(client, Force::default(), |layout| {
-        layout.open_groups(|id| is_ready(id) && is_free(&old.layout, id));
+        marks::open_groups(layout, &statuses, |id| is_free(&old.layout, id));
         if layout.outlive() == Outlive::Growing && old.layout.members().all(is_ready) {
             layout.set_outlive(Outlive::Region);
         }
@@ -201,26 +204,30 @@ pub async fn replace(args: Replace, cx: &Context) -> Result<()> {
 pub async fn retire(args: Retire, cx: &Context) -> Result<()> {
     let client = connect(args.dir.as_deref(), cx).await?;
     let (before, statuses) = (client.cluster().layout().layout.groups.len(), client.status().await?);
+    let old = client.cluster().layout();
+    let Some(group) = old.layout.groups.get(args.group) else {
+        fail!(NotFound, "the cluster has no group {}; `ogv cluster status` lists them", args.group);
+    };
+    let is_down =
+        |id: &&NodeId| statuses.iter().any(|it| it.node == **id && it.health == Health::Unreachable);
+    let down = Vec::from_iter(group.seats.iter().filter(is_down).map(|&id| &old.layout.node(id).name));
+    for name in &down {
+        let risk = format!(
+            "{name} is down; until all seats of group {} have run together, changes to several files need most of them",
+            args.group
+        );
+        if !args.force && !group.retired {
+            fail!(Invalid, "nothing is retired, as {risk}"; "start or replace it first, or give --force");
+        }
+        output::warn(&risk);
+    }
     let layout = change(&client, Force::default(), |layout| {
-        let Some(group) = layout.groups.get_mut(args.group) else {
-            fail!(NotFound, "the cluster has no group {}; `ogv cluster status` lists them", args.group);
-        };
-        group.retired = true;
-        layout.open_groups(|id| statuses.iter().any(|it| it.node == id && it.health == Health::Ready));
+        layout.groups[args.group].retired = true;
+        marks::open_groups(layout, &statuses, |_| true);
         Ok(())
     })
     .await?;
     let opened = Vec::from_iter(before..layout.layout.groups.len());
-    let is_down =
-        |id: &&NodeId| statuses.iter().any(|it| it.node == **id && it.health == Health::Unreachable);
-    let down = layout.layout.groups[args.group].seats.iter().filter(is_down);
-    let down = Vec::from_iter(down.map(|&id| &layout.layout.node(id).name));
-    for name in &down {
-        output::warn(&format!(
-            "{name} is down; until all seats of group {} have run together, changes to several files need most of them",
-            args.group
-        ));
-    }
     cx.print(&json!({"layout_version": layout.layout.version, "opened": opened, "down": down}), |out| {
         writeln!(out, "Group {} takes no more writes. Keep its nodes running.", args.group)?;
         for group in &opened {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result};
 use futures::future::join_all;
 use ogv_client::Client;
-use ogv_core::api::{Health, Protection, Whose};
+use ogv_core::api::{Health, NodeStatus, Protection, Whose};
 use ogv_core::branch::{Protect, scope_in_words};
 use ogv_core::{Body, Code, Error, Position, PublicKey, RepoPath, Signed, StreamId, fail};
 use serde_json::json;
@@ -65,10 +65,13 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         let name = &layout.layout.node(holder).name;
         fail!(Unavailable, "{name} does not answer, and may have the packs"; "start it, on an empty disk if its own is gone");
     }
+    if args.yes {
+        super::marks::require_none_hidden(&layout.layout, &statuses)?;
+    }
     let is_accepted = args.yes && !firsts.is_empty();
     let is_closed = is_accepted || args.yes && layout.layout.rescuer().is_some();
     let rules = match layout.layout.rules_to_rescue() {
-        none if none.is_empty() && is_accepted => known_rules(&client).await?,
+        none if none.is_empty() && is_accepted => known_rules(&client, &statuses).await?,
         noted if args.yes || args.reopen => noted,
         _ => Vec::new(),
     };
@@ -169,12 +172,30 @@ async fn rescuers(admin: &Client) -> Result<Vec<PublicKey>> {
 }
 
 /// The rules that any node has in force, but for those that another knows to be replaced.
-async fn known_rules(admin: &Client) -> Result<Vec<Protection>> {
+async fn known_rules(admin: &Client, statuses: &[NodeStatus]) -> Result<Vec<Protection>> {
+    let (layout, own) = (&admin.cluster().layout().layout, f64::from(ogv_net::release().0));
+    let of_others = statuses.iter().filter(|it| it.metrics.get("release").is_some_and(|&it| it != own));
+    let names = Vec::from_iter(of_others.map(|it| &*layout.node(it.node).name)).join(", ");
+    if !names.is_empty() {
+        fail!(
+            Invalid, "nothing is given up, as these nodes have another release, and may know a protection rule that is lost: {names}";
+            "note what `ogv protect` of their release lists there, restart them on this one, run this again, and make any rule that is missing"
+        );
+    }
     let mut answers = vec![admin.protections().await?];
     let ask = async |node| {
         fresh(admin).without_retries().with_timeout(rescue::PATIENCE).on_node(node).protections().await
     };
-    answers.extend(join_all(admin.cluster().layout().layout.members().map(ask)).await.into_iter().flatten());
+    for (node, answer) in layout.members().zip(join_all(layout.members().map(ask)).await) {
+        match answer {
+            Ok(rules) => answers.push(rules),
+            Err(cause) => output::warn(&format!(
+                "{} has not said which protection rules it knows: {}",
+                layout.node(node).name,
+                cause.message
+            )),
+        }
+    }
     let is_replaced = |old: &Protection| {
         let follows = |new: &Protection| {
             new.rule.replaces.contains(&old.op)

@@ -4,6 +4,7 @@ mod change;
 mod found;
 mod local;
 mod loss;
+mod marks;
 mod outlive;
 mod plan;
 mod releases;

@@ -32,6 +32,9 @@ pub fn choices() -> impl TypedValueParser<Value = Outlive> {
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let client = super::connect(args.dir.as_deref(), cx).await?;
+    if args.what == Outlive::Machine {
+        super::marks::require_lasting_homes(&client.cluster().layout().layout, &client.status().await?)?;
+    }
     let set = |layout: &mut Layout| {
         if args.what == Outlive::Region && !spans_regions(layout) {
             fail!(Invalid, "a write can outlive a region only with global placement on two or more");

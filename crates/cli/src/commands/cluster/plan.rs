@@ -14,8 +14,8 @@ use crate::output;
 
 /// Write each machine's configuration and certificates
 ///
-/// Copy a node's folder to its machine, and run `ogv node FOLDER --new-disk` there once, and then
-/// `ogv node FOLDER`. Keep the directory: it takes that to add or replace a machine.
+/// Copy a node's folder to its machine, and run `ogv node FOLDER --data DATA --new-disk` there once, and then
+/// `ogv node FOLDER --data DATA`. Keep the directory: it takes that to add or replace a machine.
 #[derive(clap::Args)]
 #[command(after_help = "\
 A line of HOSTS is a name, a region, an address and, if you like, an address for metrics:
@@ -53,7 +53,7 @@ pub fn print_folders(cluster: &ClusterDir, hosts: &[Host], cx: &Context) -> Resu
         json!({"name": node.name, "region": node.region, "url": url, "config": folder.join("node.toml")})
     });
     cx.print(&json!({"nodes": Vec::from_iter(described)}), |out| {
-        output::hint("copy each folder to its machine, keeping its modes, and run `ogv node FOLDER --new-disk` there once, then `ogv node FOLDER`");
+        output::hint("copy each folder to its machine, keeping its modes, and run `ogv node FOLDER --data DATA --new-disk` there once, then `ogv node FOLDER --data DATA`");
         nodes().try_for_each(|node| {
             Ok(writeln!(out, "{}  {}", cluster.folder(&node.name).display(), cluster.url(node))?)
         })

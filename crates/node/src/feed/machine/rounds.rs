@@ -7,7 +7,8 @@
 
 use std::time::Duration;
 
-use ogv_core::{Cut, Error, Result, error, fail};
+use ogv_core::{Cut, Error, Result, error};
+use ogv_store::Doubt;
 use tokio::time::Instant;
 
 use super::group::Group;
@@ -37,8 +38,8 @@ pub struct Latest {
     pub unheard: Vec<usize>,
     /// Why it is not complete.
     pub(in crate::feed) failure: Option<Error>,
-    /// A group whose word was doubtful when `cut` was taken.
-    pub(in crate::feed) doubted: Option<usize>,
+    /// The groups whose word was doubtful when `cut` was taken.
+    pub(in crate::feed) doubts: Vec<(usize, Doubt)>,
 }
 
 impl Latest {
@@ -48,20 +49,36 @@ impl Latest {
             is_complete: false,
             unheard: Vec::new(),
             failure: Some(error),
-            doubted: None,
+            doubts: Vec::new(),
         }
     }
 
-    /// Fails if the seats of some group may all be on old disks, or a stalled `Publish` may have been acknowledged.
-    pub fn check_assured(&self) -> Result<()> {
-        if let Some(group) = self.doubted {
-            fail!(
+    /// Makes it incomplete if any group's word has a doubt that is as bad as `least`.
+    pub(in crate::feed) fn heeding(self, least: Doubt) -> Self {
+        let failure = self.require_complete().and(self.check_doubts(least, |_| true)).err();
+        Self { is_complete: failure.is_none(), failure, ..self }
+    }
+
+    /// Fails if a group that `matters` has a doubt that is as bad as `least`.
+    pub fn check_doubts(&self, least: Doubt, matters: impl Fn(usize) -> bool) -> Result<()> {
+        match self.doubts.iter().find(|&&(group, doubt)| doubt >= least && matters(group)) {
+            None => Ok(()),
+            Some((group, Doubt::MountPoints)) => Err(error!(
+                Unavailable,
+                "most seats of replica group {group} began on empty disks, so volumes that are not mounted may have its newest work";
+                "mount those, or mark the disks: see `ogv cluster status`"
+            )),
+            Some((group, _)) => Err(error!(
                 Unavailable,
                 "a holder of replica group {group} is out of reach, and may have acknowledged work that the others do not know of";
                 "start or replace the nodes that are down"
-            );
+            )),
         }
-        Ok(())
+    }
+
+    /// Whether a majority of every group was heard, if only with doubts.
+    pub fn has_heard_all(&self) -> bool {
+        self.is_complete || self.unheard.is_empty() && !self.doubts.is_empty()
     }
 
     pub fn require_complete(&self) -> Result<()> {
@@ -107,6 +124,11 @@ impl Machine {
         (0..self.routes.groups.len()).filter(is_unheard).collect()
     }
 
+    /// The same, counting only the time for which this process has been running.
+    pub fn awaited_for(&self, time: Duration) -> Vec<usize> {
+        if self.thawed.elapsed() < time { Vec::new() } else { self.unheard_for(time) }
+    }
+
     /// Whether a caller that began to wait at `began`, for all that was acknowledged `before`, is to be answered.
     pub fn is_answer_due(&self, before: Instant, began: Instant, wait: Wait) -> bool {
         let is_done = |group: &Group| {
@@ -133,8 +155,9 @@ impl Machine {
                     "one that has restarted counts only once it has met every other, so start or replace those that are down"
                 )
             });
-        let doubted = self.listed_groups().iter().position(|it| it.as_of.is_doubtful);
-        Latest { cut, is_complete: unheard.is_empty(), unheard, failure, doubted }
+        let doubts =
+            self.listed_groups().iter().enumerate().filter_map(|(at, it)| Some((at, it.as_of.doubt?)));
+        Latest { cut, is_complete: unheard.is_empty(), unheard, failure, doubts: doubts.collect() }
     }
 
     /// Whether some holder of every group has said how far it is.

@@ -57,6 +57,14 @@ impl Admission {
             Some(ImportTerms::History { is_trial: true, .. }) if batch.is_import() => {
                 unsaved(self.try_history(batch).await)
             }
+            Some(ImportTerms::LandAgain) if batch.is_import() => {
+                live.reach(&token.packs).await?;
+                for change in batch.ops.values().filter(|it| it.op.claim().is_some()) {
+                    self.claims.land_again(live, change).await?;
+                }
+                let reply = Reply::Save(vec![Ok(Saved::Stale(Vec::new())); batch.decoded.len()]);
+                Ok(Response { token: Token::clone(&live.view.now()?.token), reply })
+            }
             Some(ImportTerms::Series { label, since, own, .. }) if may_vouch(live, &batch.caller) => {
                 let Some(_turn) = self.begin_extending(live, label, since, own).await? else {
                     return unsaved(vec![Ok(Saved::Stale(Vec::new())); batch.decoded.len()]);

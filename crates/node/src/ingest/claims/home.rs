@@ -9,10 +9,11 @@ use ogv_core::api::{Call, Reply, Request, Response, Saved, Saving, no_home, too_
 use ogv_core::{
     Body, Code, Cut, Edit, Error, Group, Layout, NodeId, Operation, PublicKey, Result, Token, error,
 };
+use ogv_store::Doubt;
 use rustc_hash::FxBuildHasher;
 use tokio::time::{Instant, sleep};
 
-use super::tuning::{DRIVING, HOME_LOST, SEAT_REST, WITNESS_PAUSE};
+use super::tuning::{DRIVING, GROUP_STALLED, HOME_LOST, SEAT_REST, WITNESS_PAUSE};
 use super::{Claims, reach};
 use crate::cluster::{PeerCall, other_release};
 use crate::feed::Wait;
@@ -45,8 +46,13 @@ impl Claims {
         }
         loop {
             let latest = self.feeds.latest(Wait::InReach).await;
+            latest.check_doubts(Doubt::OldDisks, |group| {
+                has_claims(layout, group) && !latest.unheard.contains(&group)
+            })?;
             if latest.unheard.is_empty() {
-                latest.require_complete()?;
+                if !latest.has_heard_all() {
+                    latest.require_complete()?;
+                }
                 return reach(live, &latest.cut).await;
             }
             if !latest.unheard.iter().any(|&group| has_claims(layout, group)) {
@@ -82,6 +88,10 @@ impl Claims {
         let (peers, topology) = (&self.query.peers, self.query.peers.topology());
         let layout = topology.layout();
         let began = Instant::now();
+        let refusal = || {
+            let reply = Reply::Save(vec![Ok(Saved::NoHome); saving.ops.len()]);
+            Ok(Some(Response { token: token.clone(), reply }))
+        };
         if let Some(home) = layout.home() {
             let hubs = layout.hubs(home);
             // A claim that is sent into a partition stays unconfirmed until the heal, whereas one that is not sent is refused.
@@ -92,9 +102,10 @@ impl Claims {
                 sleep(WITNESS_PAUSE).await;
             }
             if self.is_home_lost(layout).await {
-                let reply = Reply::Save(vec![Ok(Saved::NoHome); saving.ops.len()]);
-                return Ok(Some(Response { token: token.clone(), reply }));
+                return refusal();
             }
+        } else if may_drive && self.feeds.has_stalled_group(GROUP_STALLED) {
+            return refusal();
         }
         let is_at_home = layout.is_at_home(peers.me);
         if is_at_home && (!may_drive || layout.takes_writes(peers.me)) {

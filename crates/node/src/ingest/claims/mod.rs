@@ -3,8 +3,9 @@
 //! The node that is sent a change is its `driver`. It saves an attempt, looks for rivals, and asks a `witness` to publish.
 //! The two witnesses of an attempt see to it that no fault leaves it both published and voided. `crossing` shortens the look,
 //! `judgement` says what a trial means, `deferring` lets an older rival go first, `home` says which node may drive,
-//! and `doubts` deals with an attempt whose witness is out of reach.
+//! and `doubts` deals with an attempt whose witness is out of reach. `again` lands a change that a backup has published.
 
+mod again;
 mod crossing;
 mod deferring;
 mod doubts;

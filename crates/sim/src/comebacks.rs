@@ -73,7 +73,7 @@ impl World {
         self.run_until_an_attempt_is_saved(old[0]);
         let snapshots = Vec::from_iter(old.iter().map(|&node| self.machine(node).disk.after_power_loss()));
         self.run_for(1500);
-        self.pause_clients(true);
+        self.hold_clients(true);
         self.converge()?;
         self.run_for(1500);
         self.tell(format!("all lose power, and {old:?} start first, on snapshots"));
@@ -92,7 +92,7 @@ impl World {
             self.run_for(gap);
         }
         self.converge()?;
-        self.pause_clients(false);
+        self.hold_clients(false);
         Ok(())
     }
 
@@ -131,19 +131,21 @@ impl World {
         }
         self.await_all_ready()?;
         self.run_for(1000);
-        let refuses = |node| self.status(node).is_some_and(|it| it.metrics["store_may_hide_packs"] > 0.0);
+        let is_hindered = |node| self.status(node).is_some_and(|it| it.metrics["store_may_lack_packs"] > 0.0);
+        // Such a group does not rest on its seats alone.
+        let awaits_abroad = !self.layout().awaited_holders()[0].is_empty();
         anyhow::ensure!(
-            !self.layout().ids().any(refuses),
-            "Convergent: disks that were replaced in turn stop writes"
+            awaits_abroad || !self.layout().ids().any(is_hindered),
+            "Convergent: disks that were replaced in turn hinder their group"
         );
         self.history.lock().count("disks replaced with no admin");
         Ok(())
     }
 
     fn await_all_ready(&mut self) -> Result<()> {
-        self.pause_clients(true);
+        self.hold_clients(true);
         self.converge()?;
-        self.pause_clients(false);
+        self.hold_clients(false);
         Ok(())
     }
 
@@ -160,7 +162,7 @@ impl World {
         }
     }
 
-    fn pause_clients(&mut self, is_paused: bool) {
+    fn hold_clients(&mut self, is_paused: bool) {
         for pid in &self.clients {
             self.processes.entry(*pid).and_modify(|process| process.is_paused = is_paused);
         }

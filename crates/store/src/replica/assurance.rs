@@ -4,7 +4,6 @@
 //! have it. Whatever is decided without such packs can contradict them, so until that is ruled out the group speaks for
 //! the past only with a [`Doubt`].
 
-use ogv_core::api::Health;
 use serde::{Deserialize, Serialize};
 
 use super::Replica;
@@ -33,8 +32,11 @@ pub enum Doubt {
 impl Replica {
     /// How sure this seat is to have all that it has signed before its start.
     pub fn assurance(&self) -> Assurance {
-        let is_whole = self.health() == Health::Ready && self.has_its_share && self.trusts_the_disks();
-        if is_whole { self.assurance } else { Assurance::None }
+        match self.is_ready_witness() && self.trusts_the_disks() {
+            true if self.may_lack_saved_packs() => self.assurance.min(Assurance::OneCopy),
+            true => self.assurance,
+            false => Assurance::None,
+        }
     }
 
     pub(super) fn doubt_about_disks(&self) -> Option<Doubt> {

@@ -59,19 +59,26 @@ impl Replica {
     /// Takes the next incarnation. One that resumes comes right after the last, so that any other since then fences it.
     pub(super) fn incarnate(&mut self, random: u64, left: Option<Left>) {
         let known = self.incarnations[self.me];
-        let is_current = |left: &Left| {
-            !self.is_blank
-                && left.incarnation >= known
-                && left.held.iter().all(|last| self.held(last.stream) >= last.number)
-        };
-        let resumed = left.filter(is_current).and_then(|Left { incarnation: last, assurance, .. }| {
-            Some((Incarnation { random: last.random.checked_add(1 + (random >> 40))?, ..last }, assurance))
-        });
+        self.left = left.filter(|left| left.incarnation >= known);
+        let is_current = !self.is_blank && self.has_all_that_was_left();
+        let resumed =
+            self.left.take_if(|_| is_current).and_then(|Left { incarnation: last, assurance, .. }| {
+                Some((
+                    Incarnation { random: last.random.checked_add(1 + (random >> 40))?, ..last },
+                    assurance,
+                ))
+            });
         self.incarnations[self.me] = Incarnation { generation: known.generation + 1, random };
         if let Some((next, assurance)) = resumed {
             (self.incarnations[self.me], self.assurance) = (next, self.assurance.max(assurance));
             (self.standing.resumes, self.has_its_share) = (true, true);
         }
+    }
+
+    pub(super) fn has_all_that_was_left(&self) -> bool {
+        self.left
+            .as_ref()
+            .is_some_and(|left| left.held.iter().all(|last| self.held(last.stream) >= last.number))
     }
 
     /// Whether views may go by its frontier. Full disks stop no read, though it vouches for nothing while they hold it up.
@@ -181,6 +188,9 @@ impl Replica {
                 written.for_each(|(_, stream)| stream.orphan());
             }
         }
+        let own = self.incarnations[self.me].random;
+        self.left
+            .take_if(|left| theirs.get(self.me).is_some_and(|it| *it > left.incarnation && it.random != own));
         let latest = self.standing.successor.map_or(self.incarnations[self.me], |(successor, _)| successor);
         if let Some(&successor) = theirs.get(self.me).filter(|it| **it > latest) {
             self.standing = Standing { successor: Some((successor, self.now)), ..Standing::default() };

@@ -151,6 +151,8 @@ pub struct Replica {
     is_provisional: bool,
     /// No volume is hiding a pack that was acknowledged on this seat's vote, and that it lacks.
     has_its_share: bool,
+    /// What the machine's memory says of the last process, unless this one resumes, or another is known to have run between.
+    left: Option<Left>,
     /// The group is known to have begun, on this disk or another's. Until then a seat does not serve.
     is_founded: bool,
     /// See [`Word::Closed`].
@@ -216,6 +218,7 @@ impl Replica {
             },
             abroad: Vec::new(),
             has_its_share: !is_provisional,
+            left: None,
             is_retired: false,
             is_new_disk,
             is_provisional,

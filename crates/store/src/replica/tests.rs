@@ -121,7 +121,7 @@ fn a_seat_that_has_stalled_in_publishing_is_sure_only_with_every_seats_answer() 
             }
         }
         let as_of = replica.as_of(now);
-        (as_of.acknowledged == Some(now), as_of.is_doubtful)
+        (as_of.acknowledged == Some(now), as_of.doubt.is_some())
     };
     replica.begin_publishing();
     replica.step(TICK, Input::Sealed(first_record(0)));

@@ -344,7 +344,7 @@ impl Store {
 
     /// As [`Store::health`], but a seat is `recovering` while a volume may hide packs that it has voted for.
     pub fn health_as_witness(&self) -> Health {
-        let is_hiding = self.state.lock().seat().is_ok_and(|(_, it)| !it.is_ready_witness());
+        let is_hiding = self.state.lock().seat().is_ok_and(|(_, it)| it.may_lack_saved_packs());
         match self.health() {
             Health::Ready if is_hiding => Health::Recovering,
             health => health,
@@ -475,7 +475,7 @@ impl Store {
             ("store_bytes", sum(|replica| replica.all_kept().map(|(_, kept)| kept.end.bytes).sum())),
             ("store_disk_unmarked", f64::from(state.is_provisional())),
             ("store_may_be_seated", f64::from(may_be_seated)),
-            ("store_may_hide_packs", sum(|replica| replica.may_be_hiding_packs().into())),
+            ("store_may_lack_packs", sum(|it| (it.awaits_mark() && it.may_lack_saved_packs()).into())),
             ("store_streams", sum(|replica| replica.all_kept().count() as u64)),
             ("store_packs_unsaved", sum(|replica| replica.unsaved_packs() as u64)),
             ("store_packs_behind", sum(Replica::packs_behind)),

@@ -50,17 +50,6 @@ async fn start_unmounted(group: &mut Group, late: &[u16]) -> Vec<MemoryDisk> {
     volumes
 }
 
-/// The same, one at a time, so that the group goes on writing.
-async fn start_unmounted_in_turn(group: &mut Group, late: &[u16]) -> Vec<MemoryDisk> {
-    let mut volumes = Vec::new();
-    for &node in late {
-        volumes.extend(start_unmounted(group, &[node]).await);
-        sleep(Duration::from_secs(1)).await;
-    }
-    group.not_called_new = late.to_vec();
-    volumes
-}
-
 fn doubts(group: &Group) -> Vec<Option<Doubt>> {
     group.running().map(|it| it.news().1[0].as_of.doubt).collect()
 }
@@ -70,7 +59,7 @@ async fn seats_that_begin_empty_together_take_no_write_and_are_doubted_until_the
     let shapes =
         [(3, 0, &[0, 1][..]), (3, 1, &[0, 1, 2]), (3, 2, &[0, 1, 2, 3]), (2, 1, &[0, 1]), (1, 1, &[0])];
     for (seats, copies, late) in shapes {
-        let mut group = Group::with_memories(1, seats, copies, true).await;
+        let mut group = Group::new(1, seats, copies).await;
         group.save(0, 3).await;
         group.settle().await;
         start_unmounted(&mut group, late).await;
@@ -85,6 +74,28 @@ async fn seats_that_begin_empty_together_take_no_write_and_are_doubted_until_the
         late.iter().for_each(|&node| group.store(node).note_new_disk());
         assert!(takes_writes(&group).await);
         assert!(doubts(&group).iter().all(Option::is_none), "{late:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_machine_that_has_stayed_up_knows_whether_its_volume_hides_a_pack() {
+    for (hides_one, doubt) in [(false, None), (true, Some(Doubt::MountPoints))] {
+        let mut group = Group::with_memories(1, 3, 0, true).await;
+        group.save(0, 3).await;
+        group.settle().await;
+        drop(group.stop(2));
+        if hides_one {
+            group.save(0, 1).await;
+        }
+        group.cut(&[(0, 2), (1, 2), (2, 0), (2, 1)]);
+        group.start(2);
+        [0, 1].into_iter().for_each(|node| drop(group.stop(node)));
+        (group.not_called_new, group.disks[0], group.disks[1]) =
+            (vec![0, 1], MemoryDisk::new(0), MemoryDisk::new(1));
+        (0..2).for_each(|node| group.start(node));
+        group.cut(&[]);
+        assert_eq!(takes_writes(&group).await, !hides_one);
+        assert_eq!(doubts(&group), [doubt; 3]);
     }
 }
 
@@ -126,19 +137,22 @@ async fn a_disk_lasts_in_the_groups_that_its_note_of_an_empty_beginning_lists() 
 
 #[tokio::test(start_paused = true)]
 async fn what_seats_on_mount_points_acknowledge_outlasts_the_mount() {
-    let shapes = [(3, 0, &[0, 1][..]), (3, 1, &[0, 1, 2]), (3, 2, &[0, 1, 2, 3]), (2, 1, &[0, 1])];
+    let shapes =
+        [(3, 0, &[0, 1][..]), (3, 1, &[0, 1, 2]), (3, 2, &[0, 1, 2, 3]), (2, 1, &[0, 1]), (1, 1, &[0])];
     for (seed, (seats, copies, late)) in (0..20).flat_map(|seed| shapes.map(|shape| (seed, shape))) {
         let mut group = Group::with_memories(seed, seats, copies, true).await;
         let lasting = seats + copies - 1;
         group.save(0, 3).await;
         group.settle().await;
-        let volumes = start_unmounted_in_turn(&mut group, late).await;
+        let volumes = start_unmounted(&mut group, late).await;
+        group.until("writable", |group| group.store(0).may_seal().is_ok()).await;
         let mut acknowledged = vec![group.save(0, 3).await];
         if seed % 2 == 0 {
             late.iter().for_each(|&node| drop(group.stop(node)));
             late.iter().for_each(|&node| group.start(node));
             group.until("ready", |group| group.running().all(|it| it.health() == Health::Ready)).await;
         }
+        group.until("writable", |group| group.store(0).may_seal().is_ok()).await;
         assert!(group.store(0).alarms().concat().contains("--new-disk"));
 
         let under_way = group.append(0).await.unwrap();
@@ -194,10 +208,11 @@ async fn one_unmarked_disk_leaves_its_group_able_to_lose_any_seat() {
 #[tokio::test(start_paused = true)]
 async fn an_unmarked_copy_that_starts_alone_has_what_a_lasting_disk_has_and_no_more() {
     for late in [&[3][..], &[0, 3], &[0, 1, 3]] {
-        let mut group = Group::new(5, 3, 1).await;
+        let mut group = Group::with_memories(5, 3, 1, true).await;
         group.save(0, 3).await;
         group.settle().await;
-        start_unmounted_in_turn(&mut group, late).await;
+        start_unmounted(&mut group, late).await;
+        group.until("writable", |group| group.store(0).may_seal().is_ok()).await;
         let secured = group.save(0, 3).await;
         group.until("copied", |it| it.store(3).frontier().contains(secured)).await;
         let under_way = group.append(0).await.unwrap();

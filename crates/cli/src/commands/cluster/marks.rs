@@ -37,7 +37,7 @@ pub fn open_groups(layout: &mut Layout, statuses: &[NodeStatus], is_free: impl F
 
 /// Refuses to give up packs that may only be on volumes which are not mounted.
 pub fn require_none_hidden(layout: &Layout, statuses: &[NodeStatus]) -> Result<()> {
-    if !having(statuses, "store_may_hide_packs", 1.0).is_empty() {
+    if !having(statuses, "store_may_lack_packs", 1.0).is_empty() {
         let unmarked = names(layout, having(statuses, "store_disk_unmarked", 1.0));
         fail!(Invalid, "nothing is given up, as these nodes began on empty disks, which may be mount points: {unmarked}"; "{MARK}");
     }

@@ -132,10 +132,8 @@ impl World {
         self.await_all_ready()?;
         self.run_for(1000);
         let is_hindered = |node| self.status(node).is_some_and(|it| it.metrics["store_may_lack_packs"] > 0.0);
-        // Such a group does not rest on its seats alone.
-        let awaits_abroad = !self.layout().awaited_holders()[0].is_empty();
         anyhow::ensure!(
-            awaits_abroad || !self.layout().ids().any(is_hindered),
+            !self.layout().ids().any(is_hindered),
             "Convergent: disks that were replaced in turn hinder their group"
         );
         self.history.lock().count("disks replaced with no admin");

@@ -19,6 +19,8 @@ for node in c.names:
         os.mkdir(empty, 0o700)
     put(f"{folder(node)}/node.log", "")
     put(f"{node}.log", "")
+    cli("node", folder(node), "--data", volume(node), "--new-disk")
+    c.process[node] = None  # So the first start runs no `--new-disk`, which needs to write the folder.
     mount("--bind", "-o", "ro", folder(node), folder(node))
     atexit.register(subprocess.run, ["umount", "-l", folder(node)])
     mount("--bind", ROOT / f"{node}.log", f"{folder(node)}/node.log")

@@ -1,4 +1,4 @@
-"""A seat of group 1 is killed, and the group is then retired. Later a second of its three seats is killed.
+"""A seat of group 1 is killed, and the group is then retired with `--force`. Later a second of its three seats is killed.
 The third cannot rule out that those two are saving packs, so a change to several files must wait.
 Wrong: the retirement does not say so, or the change fails for good, or an edit of one file fails, or the group needs its majority
 for ever. Right: once its seats have run together, changes land without them. `CONTROL=1` leaves the second seat running."""
@@ -9,7 +9,7 @@ c = Cluster(2)
 create_apart(c.client("ada", "east-2"), {it: "old\n" for it in "abcde"})
 let_seats_meet()
 c.kill("north-2")
-retired = execute("cluster", "retire", c.dir, "--group", "1", "--timeout", "60")
+retired = execute("cluster", "retire", c.dir, "--group", "1", "--force", "--timeout", "60")
 retired.returncode and unset(retired.stderr)
 "north-2 is down" in retired.stderr or verdict(False, "the retirement says only", retired.stdout, retired.stderr)
 time.sleep(1.5)  # Its seats report to each other five times a second.

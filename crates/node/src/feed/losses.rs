@@ -13,13 +13,14 @@ use std::time::Duration;
 use futures::future::join_all;
 use ogv_core::api::Health;
 use ogv_core::{Cut, Error, Group, Position, Result, StreamId, error, fail};
+use ogv_store::Doubt;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::Pact;
-use crate::feed::Feeds;
 use crate::feed::tuning::{BRIEFLY, OVERDUE};
+use crate::feed::{Feeds, Wait};
 
 /// A loss is believed for this long after it was last found. The packs may turn up.
 const MEMORY: Duration = Duration::from_secs(6);
@@ -157,14 +158,17 @@ impl Feeds {
             holders.is_ok_and(|holders| !holders.iter().any(|&holder| self.peers.has_stopped(holder)))
         };
         let unknown = packs.beyond(&self.known()).iter().filter(is_in_reach).collect();
-        match self.absent_of(&unknown, |group| group.holders().count()).await.first() {
-            Some(first) => Err(lost_work(*first)),
-            None => Ok(()),
-        }
+        let absent = self.absent_of(&unknown, |group| group.holders().count()).await;
+        let Some(&first) = absent.first() else { return Ok(()) };
+        // It may be on volumes that are not mounted.
+        let latest = self.look(Instant::now(), Wait::Briefly).await;
+        let is_its = |group| topology.layout().group_of(first.stream) == Some(group);
+        latest.check_doubts(Doubt::MountPoints, is_its)?;
+        if latest.unheard.iter().copied().any(is_its) { Ok(()) } else { Err(lost_work(first)) }
     }
 
     pub fn frontier(&self) -> Frontier {
-        Frontier { health: self.store.health_as_witness(), saved: self.store.frontier() }
+        Frontier { health: self.store.health(), saved: self.store.frontier() }
     }
 
     /// The saved packs that the seats of a group hold, void or not.

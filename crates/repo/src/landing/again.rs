@@ -58,12 +58,13 @@ impl Snapshot {
         let filter = ConflictFilter { skips_closed: true, ..ConflictFilter::default() };
         let (mut listed, mut crossed) = (self.open_conflicts(filter), BTreeMap::new());
         while let Some(open) = listed.try_next().await? {
-            let mut files = BTreeMap::new();
-            for view in &open.files {
-                let change = view.conflict(open.id).and_then(|it| it.change.as_ref());
-                files.extend(change.iter().flat_map(|it| &it.attempts).map(|&attempt| (attempt, view.file)));
-            }
-            for (attempt, file) in files {
+            // A conflict names only the attempts of the few edits that it lists.
+            let change = open
+                .files
+                .iter()
+                .find_map(|view| Some((view.file, view.conflict(open.id)?.change.as_ref()?)));
+            let Some((file, change)) = change else { continue };
+            for attempt in self.set(change.age.first).await?.into_iter().flat_map(|facts| facts.claims) {
                 let steps = self.set(attempt).await?.map(|facts| facts.steps).unwrap_or_default();
                 let [publishes, endings] = [true, false].map(|publishes| {
                     Set::from_iter(

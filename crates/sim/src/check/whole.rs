@@ -11,7 +11,7 @@ use ogv_core::{
 };
 
 use super::{Truth, is_decision_or_undo};
-use crate::history::{Counts, History, Landing};
+use crate::history::{Counts, History};
 
 const WAITS_FOR_PATH: &str = "put in a path conflict by a decision or undo";
 
@@ -79,16 +79,13 @@ pub fn check(truth: &mut Truth, history: &History, counts: &mut Counts) -> Resul
         Scene::at(truth, cut)?.check(&mut exceptions).with_context(|| format!("at {cut:?}"))?;
     }
     let scene = Scene::at(truth, &all)?;
-    for Landing { op, .. } in history.landings.iter().filter(|it| !it.applied.is_empty()) {
-        let mut attempts = scene
-            .attempts
-            .iter()
-            .filter(|(id, _)| scene.ops[id].op.attempt().is_some_and(|it| it.change == *op))
-            .peekable();
+    let firm = scene.attempts.values().filter(|attempt| attempt.is_firm());
+    let firm = BTreeSet::from_iter(firm.flat_map(|attempt| &attempt.edits).map(|(id, _)| *id));
+    for (_, edit) in history.landings.iter().flat_map(|landing| &landing.applied) {
         ensure!(
-            attempts.peek().is_none() || attempts.any(|(_, attempt)| attempt.is_firm()),
-            "Lasting: {op:?} was reported as landed, and is voided{}",
-            scene.story_of_claim(truth, *op)
+            firm.contains(edit) || !scene.ops[&edit.op].op.is_claimed(),
+            "Lasting: {edit:?} was reported as landed, and is voided{}",
+            scene.story_of_claim(truth, edit.op)
         );
     }
     scene.check(&mut exceptions).context("at the end")?;

@@ -32,11 +32,7 @@ pub enum Doubt {
 impl Replica {
     /// How sure this seat is to have all that it has signed before its start.
     pub fn assurance(&self) -> Assurance {
-        match self.is_ready_witness() && self.trusts_the_disks() {
-            true if self.may_lack_saved_packs() => self.assurance.min(Assurance::OneCopy),
-            true => self.assurance,
-            false => Assurance::None,
-        }
+        if self.is_ready_witness() && self.trusts_the_disks() { self.assurance } else { Assurance::None }
     }
 
     pub(super) fn doubt_about_disks(&self) -> Option<Doubt> {
@@ -49,7 +45,7 @@ impl Replica {
 
     /// One copy will do, unless a single old disk could hide a write that only another copy has confirmed.
     fn trusts_the_disks(&self) -> bool {
-        match self.seats == 1 && !self.abroad.is_empty() {
+        match self.seats == 1 && self.awaits_abroad {
             true if self.is_seated() => self.assurance == Assurance::Full,
             true => self.links[0].witnesses.is_assured(),
             false => self.assurance >= Assurance::OneCopy,

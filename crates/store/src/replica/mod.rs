@@ -143,13 +143,13 @@ pub struct Replica {
     /// It is no longer blank, but the next start would not know.
     awaits_catalog: bool,
     assurance: Assurance,
-    /// See [`Layout::awaited_holders`](ogv_core::Layout::awaited_holders).
-    abroad: Vec<NodeId>,
+    /// A write is acknowledged only once a holder in another region has it.
+    awaits_abroad: bool,
     is_retired: bool,
     is_new_disk: bool,
     /// See [`provisional`].
     is_provisional: bool,
-    /// No volume is hiding a pack that was acknowledged on this seat's vote, and that it lacks.
+    /// No volume is hiding a pack that was saved on this seat's vote, and that it lacks.
     has_its_share: bool,
     /// What the machine's memory says of the last process, unless this one resumes, or another is known to have run between.
     left: Option<Left>,
@@ -216,7 +216,7 @@ impl Replica {
                 false if !incarnations.is_empty() => Assurance::OneCopy,
                 _ => Assurance::None,
             },
-            abroad: Vec::new(),
+            awaits_abroad: false,
             has_its_share: !is_provisional,
             left: None,
             is_retired: false,
@@ -267,9 +267,9 @@ impl Replica {
         self.incarnations.resize(self.links.len() + 1, Incarnation::default());
     }
 
-    /// Takes what the layout says besides: the first pack of each accepted loss, and the holders of which a write needs one.
-    pub fn set_terms(&mut self, losses: Vec<Position>, abroad: Vec<NodeId>) {
-        (self.given_up, self.abroad) = (losses, abroad);
+    /// Takes what the layout says besides: the first pack of each accepted loss, and whether writes wait for another region.
+    pub fn set_terms(&mut self, losses: Vec<Position>, awaits_abroad: bool) {
+        (self.given_up, self.awaits_abroad) = (losses, awaits_abroad);
     }
 
     pub fn step(&mut self, now: Duration, input: Input) -> Vec<Output> {

@@ -5,7 +5,7 @@
 //! frontier, and so is not acknowledged, before a lasting disk has it. A provisional copy does not even take it before then,
 //! so that it can go by its disk when it starts in a partition.
 //!
-//! The volume may also have packs that were acknowledged on this seat's vote: its *share*. The seat has those again once it has
+//! The volume may also have packs that were saved on this seat's vote: its *share*. The seat has those again once it has
 //! copied from every seat that can have voted with it, provided that those have their own, or once it has all that its
 //! [tally](crate::tally) lists. Until then it counts as recovering. A group in which most seats are so takes no writes, as
 //! those could contradict what is hidden.
@@ -35,26 +35,14 @@ impl Replica {
         self.health() == Health::Ready && self.has_its_share
     }
 
-    /// Whether its volume may have a saved pack that it lacks. One that was waiting for another region is in no share, as
-    /// it was not acknowledged. But it may have been read.
-    pub fn may_lack_saved_packs(&self) -> bool {
-        let rests_on_abroad =
-            self.is_provisional && !self.abroad.is_empty() && self.may_rest_on_provisional_seats();
-        self.is_seated() && !self.is_closed && (!self.has_its_share || rests_on_abroad)
-    }
-
     pub(super) fn review_share(&mut self) {
         if self.has_its_share || self.health() != Health::Ready {
             return;
         }
         let is_copied = |link: &Link| link.has_its_share() && self.has_all_of(link);
-        let mut abroad = self.links.iter().filter(|link| self.abroad.contains(&link.node));
-        // A write that waits for another region is on a holder there, too.
-        let is_awaiting = !self.abroad.is_empty() && !self.abroad.contains(&self.own.stream.writer());
         self.has_its_share = self.is_closed
             || self.has_all_that_was_left()
-            || self.seats > 1 && self.links.iter().filter(|link| link.seated).all(is_copied)
-            || is_awaiting && abroad.all(is_copied);
+            || self.seats > 1 && self.links.iter().filter(|link| link.seated).all(is_copied);
     }
 
     /// How many seats may lack their share, of this one and those that are `counted`.

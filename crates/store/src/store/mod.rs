@@ -327,7 +327,7 @@ impl Store {
                     }
                     replica
                 })
-                .set_terms(layout.losses().collect(), abroad[usize::from(index)].clone());
+                .set_terms(layout.losses().collect(), !abroad[usize::from(index)].is_empty());
         }
     }
 
@@ -340,15 +340,6 @@ impl Store {
     pub fn may_be_seated(&self) -> bool {
         let state = self.state.lock();
         state.is_new_disk || !state.lacks_mark() && self.has_been_current.load(Ordering::SeqCst)
-    }
-
-    /// As [`Store::health`], but a seat is `recovering` while a volume may hide packs that it has voted for.
-    pub fn health_as_witness(&self) -> Health {
-        let is_hiding = self.state.lock().seat().is_ok_and(|(_, it)| it.may_lack_saved_packs());
-        match self.health() {
-            Health::Ready if is_hiding => Health::Recovering,
-            health => health,
-        }
     }
 
     /// How sure this node's seat is that its frontier has all that it has sealed before its start, and that may yet be saved.
@@ -475,7 +466,7 @@ impl Store {
             ("store_bytes", sum(|replica| replica.all_kept().map(|(_, kept)| kept.end.bytes).sum())),
             ("store_disk_unmarked", f64::from(state.is_provisional())),
             ("store_may_be_seated", f64::from(may_be_seated)),
-            ("store_may_lack_packs", sum(|it| (it.awaits_mark() && it.may_lack_saved_packs()).into())),
+            ("store_may_lack_packs", sum(|it| it.may_be_hiding_packs().into())),
             ("store_streams", sum(|replica| replica.all_kept().count() as u64)),
             ("store_packs_unsaved", sum(|replica| replica.unsaved_packs() as u64)),
             ("store_packs_behind", sum(Replica::packs_behind)),

@@ -23,11 +23,17 @@ const START: &str = "last-start";
 /// What a node has left there is removed once it is this old, if that node does not run.
 const KEPT: Duration = Duration::from_secs(24 * 3600);
 
+/// For a node that may have run without noting that.
+pub fn forget_last_start(folder: &Path) {
+    fs::remove_file(folder.join(START)).ok();
+}
+
 /// It is in use until the file is closed. A node can do without.
 pub fn open(config: &Config, layout: &Layout, id: NodeId) -> Result<(Arc<dyn Disk>, File)> {
     let start_in = |directory: &Path| fs::read(directory.join(START)).unwrap_or_default();
     let last_start = start_in(&config.folder);
-    files::write(&config.folder.join(START), format!("{:016x}\n", rand::random::<u64>()).as_bytes()).ok();
+    let noted =
+        files::write(&config.folder.join(START), format!("{:016x}\n", rand::random::<u64>()).as_bytes());
 
     let user = rustix::process::geteuid().as_raw();
     ensure!(rustix::fs::statfs(ROOT)?.f_type as u64 == TMPFS, "{ROOT} is not in memory");
@@ -37,11 +43,15 @@ pub fn open(config: &Config, layout: &Layout, id: NodeId) -> Result<(Arc<dyn Dis
     ensure!(found.uid() == user && found.mode() & 0o077 == 0, "{} is not private", all.display());
 
     let (own, data) = (all.join(format!("{:016x}-{}", layout.cluster.0, id.0)), config.data.canonicalize()?);
-    let is_current = start_in(&own) == last_start
+    let is_current = noted.is_ok()
+        && !last_start.is_empty()
+        && start_in(&own) == last_start
         && fs::read(own.join(DATA)).is_ok_and(|it| it == data.as_os_str().as_bytes());
     if !is_current && own.try_exists()? {
         fs::remove_dir_all(&own)?;
     }
+    // A folder that cannot be written could not show a run elsewhere.
+    noted?;
     files::make_private_directory(&own)?;
     let lock = File::open(&own)?;
     lock.lock_shared()?;

@@ -250,11 +250,11 @@ pub async fn rebalance(args: Rebalance, cx: &Context) -> Result<()> {
         let name_only = Wanted { lines: Some(0..0), ..Wanted::default() };
         hot.insert(Shard::of_file(client.read(Target::Path(path.as_str().into()), name_only).await?.file));
     }
-    await_ready(&client, &[], cx.timeout.unwrap_or(local::PATIENCE)).await?;
+    await_ready(&client, Spared::Drained(&drained), cx.timeout.unwrap_or(local::PATIENCE)).await?;
     let mut wanted = seat_ready(&client, |_, id| !drained.contains(&id)).await?.layout;
     wanted.spread_shards_with(&drained, &hot);
     wanted.check()?;
-    move_shards(&client, &wanted, &[], cx).await?;
+    move_shards(&client, &wanted, Spared::Drained(&drained), cx).await?;
     outlive::explain(&wanted);
     let value = json!({"layout_version": client.cluster().layout().layout.version});
     cx.print(&value, |out| Ok(writeln!(out, "Every node serves its share.")?))
@@ -273,7 +273,7 @@ pub async fn remove(args: Remove, cx: &Context) -> Result<()> {
     let shares = wanted.nodes.iter_mut().zip(spread.nodes);
     shares.filter(|(node, _)| short.contains(&node.region)).for_each(|(node, shared)| *node = shared);
     wanted.check()?;
-    move_shards(&client, &wanted, &leaving, cx).await?;
+    move_shards(&client, &wanted, Spared::Leaving(&leaving), cx).await?;
     let layout = change(&client, Force::default(), |layout| {
         leaving.iter().for_each(|&id| layout.remove(id));
         Ok(())
@@ -290,12 +290,20 @@ pub async fn remove(args: Remove, cx: &Context) -> Result<()> {
     })
 }
 
-/// Gives the nodes their `wanted` shards, and waits until all but the `leaving` serve them.
-async fn move_shards(client: &Client, wanted: &Layout, leaving: &[NodeId], cx: &Context) -> Result<()> {
+/// The nodes that are to serve no files, and so need not be ready.
+#[derive(Clone, Copy)]
+enum Spared<'a> {
+    /// They must answer, but may stay `recovering`, as on a full disk.
+    Drained(&'a [NodeId]),
+    Leaving(&'a [NodeId]),
+}
+
+/// Gives the nodes their `wanted` shards, and waits until they serve them.
+async fn move_shards(client: &Client, wanted: &Layout, spared: Spared<'_>, cx: &Context) -> Result<()> {
     let patience = cx.timeout.unwrap_or(local::PATIENCE);
     // One region at a time, so that the others have their whole strength.
     for region in wanted.regions() {
-        await_ready(client, leaving, patience).await?;
+        await_ready(client, spared, patience).await?;
         change(client, Force::default(), |layout| {
             let moved = layout.nodes.iter_mut().zip(&wanted.nodes).filter(|(node, _)| node.region == region);
             moved.for_each(|(node, wanted)| node.shards = wanted.shards);
@@ -303,7 +311,7 @@ async fn move_shards(client: &Client, wanted: &Layout, leaving: &[NodeId], cx: &
         })
         .await?;
     }
-    await_ready(client, leaving, patience).await
+    await_ready(client, spared, patience).await
 }
 
 /// The directory, brought up to the running cluster's layout. Nodes that were put back from snapshots are brought up to
@@ -364,8 +372,15 @@ async fn hand_over(cluster: &ClusterDir, hosts: &[Host], cx: &Context) -> Result
     local::start(cluster, cx).await
 }
 
-/// Waits until every node but the `leaving` has the newest layout, and serves its own shards.
-async fn await_ready(client: &Client, leaving: &[NodeId], patience: Duration) -> Result<()> {
+/// Waits until every node has the newest layout, and serves its own shards.
+async fn await_ready(client: &Client, spared: Spared<'_>, patience: Duration) -> Result<()> {
+    let (drained, leaving) = match spared {
+        Spared::Drained(nodes) => (nodes, &[][..]),
+        Spared::Leaving(nodes) => (&[][..], nodes),
+    };
+    let serves = |it: &NodeStatus| {
+        it.health == Health::Ready || it.health == Health::Recovering && drained.contains(&it.node)
+    };
     let (layout, started) = (&client.cluster().layout().layout, Instant::now());
     let bar = output::progress("Nodes that serve their share");
     let staying = BTreeSet::from_iter(layout.members().filter(|id| !leaving.contains(id)));
@@ -373,7 +388,7 @@ async fn await_ready(client: &Client, leaving: &[NodeId], patience: Duration) ->
     loop {
         let mut late = client.status().await?;
         late.retain(|status| staying.contains(&status.node));
-        late.retain(|status| status.health != Health::Ready || status.layout_version < layout.version);
+        late.retain(|status| !serves(status) || status.layout_version < layout.version);
         bar.set_position((staying.len() - late.len()) as u64);
         match late.first() {
             None => return Ok(()),

@@ -19,6 +19,16 @@ Their disks are now just as if the middle step had never been. If two seats may 
 | Four seats, with a majority of three | It is the known cure for one old disk beside one dead seat. Every write would wait for the farthest of three regions. |
 | **A tally in the machine's memory** | Built |
 
+## Why the seat that stayed up cannot settle it
+
+Let B run throughout, let C fall silent, and let A reboot. B last heard from A's old process at some moment. Two stories then fit all that A and B know.
+
+1. C has died, and A has rebooted.
+2. C is only cut off from B. Just after that moment, A and C saved a change. Then A was put back to a snapshot of that moment, and C died.
+
+B's having been current does not part them, as the change came after its last word from A. It would take a promise from A, made to B in advance, to vote for nothing of C's before it has told B.
+That is a lease. It needs a new message between stores, which no node may send before a new feature level, and A and C would then wait out the lease whenever B fails. It would not help if B had rebooted too.
+
 ## What was built
 
 A seat that has all that was counted on its behalf notes each log's length in `/dev/shm`, after the sync and before the vote. That is one write of 16 bytes to memory for each sync.
@@ -37,7 +47,8 @@ The store's random faults run a second time with memories that stay, beside empt
 
 ## What is left
 
-- A tally cannot know of a run with another copy of the folder, or with a read-only one and another `/dev/shm`. If its disk is then the old one, and no seat that met that run is up, it resumes. So a replaced machine must stay off.
+- A tally cannot know of a run on another machine. If the first machine returns with its memory and its disk, and no seat that met that run is up, it resumes.
+  It and its peer then see just what they would after a pause, so no rule of theirs can tell. A process that was only paused has the same hole, with no tally. So a replaced machine must stay off.
 - A tally has no checksum. One that is cut short by hand vouches for too much.
-- After a reboot or a loss of power, or in a new container, there is no tally. Whole changes then wait for the third seat or its replacement, for the reason above.
+- After a reboot or a loss of power, or in a new container, there is no tally. Whole changes are then refused until the third seat or its replacement runs, for the reasons above.
 - A seat that resumes casts no vote on layouts until it has met its group, so its node still shows `recovering`. Its promises are in no tally.

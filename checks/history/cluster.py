@@ -25,6 +25,7 @@ class Cluster:
         self.placement = ""
         self.on_urls: Callable[[list[str]], object] = lambda urls: None
         self._killed: set[str] = set()
+        self._neglected: str | None = None
 
     def create(self, nodes: int, placement: str, round_trips: str) -> None:
         self._start("--nodes", str(nodes), "--placement", placement, "--round-trips", round_trips)
@@ -116,11 +117,20 @@ class Cluster:
         self.send([name], signal.SIGCONT)
 
     def wipe(self, name: str) -> None:
+        """`cluster up` marks the new disk. But no admin ever comes for the first node that is wiped."""
         shutil.rmtree(self.nodes[name]["dir"])
+        self._neglected = self._neglected or name
+        if name == self._neglected:
+            os.mkdir(self.nodes[name]["dir"], 0o700)
 
     def roll_back(self, name: str, label: str = "old") -> None:
-        self.wipe(name)
-        (self.scratch / f"{label}-{name}").rename(self.nodes[name]["dir"])
+        """The admin marks that disk, as a newer one may have had a mark since."""
+        data = Path(self.nodes[name]["dir"])
+        shutil.rmtree(data)
+        (self.scratch / f"{label}-{name}").rename(data)
+        if name != self._neglected:
+            marking = [self.ogv, "node", str(data.parent), "--new-disk"]
+            subprocess.run(marking, env=ogv_environment(self.scratch), capture_output=True, check=True)
 
     def corrupt(self, name: str, part: str, rng: random.Random) -> list[str]:
         """Flips bytes in, or cuts short, a few files beneath `part`. Says what it did."""

@@ -39,4 +39,6 @@ An unmarked copy that restarts while its region is cut off offers none of its pa
 
 The simulator had marked every disk at its second start, and any disk of a group whose packs no running view had. Now a replaced disk stays unmarked until an alarm asks. The alarm about founding is heeded only if the group has never had a pack, and has no marked majority.
 
+Seats that begin empty *together* have since come to [take no writes](mount-points-speak-for-no-volume.md), which is the first table's first option.
+
 **Test.** `checks/bugs/tests/backups/two-late-volumes-lose-no-write.py`; `crates/store/tests/store/founding.rs`, for five shapes of group; and the simulator's story `late_volumes_hide_no_acknowledged_write`. The four scripts there that are named for `mount-points` use real mounts.

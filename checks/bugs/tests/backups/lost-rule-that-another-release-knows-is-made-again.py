@@ -11,7 +11,7 @@ c.client("ada").land(ogv.create("pay/f", "old\n"), message="Start")
 c.kill(*c.names)
 for seat in seats:
     shutil.copytree(c.data(seat), ROOT / seat)
-c.env = {} if CONTROL else dict.fromkeys(("west-1", leaf), {"OGV_TEST_NEXT_RELEASE": "1"})
+c.env = {} if CONTROL else {node: {"OGV_TEST_NEXT_RELEASE": "1"} for node in ("west-1", leaf)}
 c.start(*c.names)
 c.wait_ready(seconds=90) or unset("the nodes did not start")
 

@@ -20,7 +20,7 @@ use crate::plan::facts::{Facts, Planning, all};
 use crate::predict::items;
 use crate::text::line::{Line, is_worded, line_ids};
 use crate::text::sieve::Sieve;
-use crate::{Case, held_again};
+use crate::{Case, Miscount, held_again};
 
 /// What is in doubt in one file.
 pub(crate) struct Elsewhere<'a> {
@@ -215,7 +215,13 @@ impl<'a> Elsewhere<'a> {
         if let Some(Some(question)) = &self.question {
             self.removers = facts.removers(question)?.clone();
         }
-        Ok(())
+        // An earlier version can show that a line was cut from this file, but not where one has gone.
+        match self.texts.iter().find(|it| self.removers.is_partial && it.1.is_empty()) {
+            Some((text, _)) => Err(Miscount { text: text.to_vec(), is_lost: false }
+                .refusal(&self.view.last_entry.path)
+                .into()),
+            None => Ok(()),
+        }
     }
 
     /// None, if the rivals' edits are the only ones that the held edit's author had not seen.
@@ -255,15 +261,15 @@ impl<'a> Elsewhere<'a> {
     }
 
     /// Each writer whose line a keep would take out, together with those who may have cut that line.
-    pub fn series(&self) -> Vec<BTreeSet<EditId>> {
+    pub fn series(&self) -> BTreeMap<EditId, BTreeSet<EditId>> {
         let mut series = BTreeMap::<EditId, BTreeSet<EditId>>::new();
         for (number, remover) in &self.removers.edits {
             let writers = self.texts.get(*number as usize).into_iter().flat_map(|it| &it.1);
             for writer in writers.filter(|it| it.op != remover.op) {
-                series.entry(*writer).or_default().extend([*writer, *remover]);
+                series.entry(*writer).or_default().insert(*remover);
             }
         }
-        series.into_values().collect()
+        series
     }
 
     /// The edits that may have taken a line of a held side to another file.

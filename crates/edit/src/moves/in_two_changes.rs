@@ -2,14 +2,14 @@
 //!
 //! Nothing in either file leads to the other, so the author's [nearest changes](crate::Related::Around) are read. That is
 //! too dear for every decision. It is done for a hunk that looks like one end of a move: it mostly adds, or mostly removes.
+//! And it is done last, once ids have chosen the lines, and only if the decision takes that hunk back.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use ogv_core::{Edit, EditId, Hunk, OpId, Piece, split_lines};
+use ogv_core::{Edit, Hunk, OpId, Piece, split_lines};
 use rustc_hash::FxHashSet;
 
-use crate::Case;
 use crate::branch::WorkEdit;
 use crate::counting::merged_file::counted;
 use crate::deciding::contest::{in_tree, sides};
@@ -18,10 +18,11 @@ use crate::moves::across_files::{LineMoves, Move, Step};
 use crate::moves::changed_texts::changed;
 use crate::moves::elsewhere::{edit_in, taken};
 use crate::moves::in_decision::{ByText, shown};
-use crate::plan::facts::{Facts, Planning, Related, all, both};
+use crate::plan::facts::{Facts, Planning, Related, all};
 use crate::plan::operations::{Work, deletes, work_of};
 use crate::predict::items;
 use crate::text::line::{Line, is_worded};
+use crate::{Case, Draft, Findings};
 
 /// The other end is sought in so many of the author's changes before this one, and as many after it.
 /// With 8, reading them took a third of the nodes' time under the benchmark's peak.
@@ -32,6 +33,15 @@ pub const NEAREST_WORKS: usize = 8;
 pub const MOST_FILES: usize = 32;
 /// Nor are the changes around more than so many edits of one conflict.
 pub const MOST_ENDS: usize = 8;
+
+/// An edit that may have made one end of a move.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Suspect {
+    /// What it does, if the conflict shows that.
+    pub shown: Option<Step>,
+    /// It may have cut a line that the decision brings back. Otherwise it matters only if its own lines go.
+    pub is_remover: bool,
+}
 
 type Texts<'s> = FxHashSet<&'s [u8]>;
 
@@ -63,9 +73,9 @@ impl WorkEdit<'_> {
 }
 
 /// The rivals whose sides show a paste that a decision takes out, or a cut that it takes back. It keeps the held
-/// operation `kept`, or else combines all.
-pub(crate) fn rivals_at_an_end(case: &Case, kept: Option<OpId>) -> BTreeSet<EditId> {
-    let mut found = BTreeSet::new();
+/// operation `kept`, or else combines all. Each is given as its sides show it.
+pub(crate) fn rivals_at_an_end(case: &Case, kept: Option<OpId>) -> Vec<Step> {
+    let mut found = Vec::new();
     for (view, conflict) in case.files() {
         let ours = std::cell::LazyCell::new(|| shown(view, &taken(view, conflict, kept)[0]));
         let is_at_stake = |version: Version| {
@@ -83,7 +93,16 @@ pub(crate) fn rivals_at_an_end(case: &Case, kept: Option<OpId>) -> BTreeSet<Edit
         let rivals = in_tree(conflict).filter(|rival| {
             rival.settles.is_empty() && sides(rival).iter().map(|it| Version::of(view, it)).any(is_at_stake)
         });
-        found.extend(rivals.map(|it| view.source(it.source).edit));
+        let hunk = |side| {
+            let version = Version::of(view, side);
+            let [added, removed] = changed(&version);
+            [removed, added].map(|lines| lines.iter().map(|it| Bytes::copy_from_slice(&it.text)).collect())
+        };
+        found.extend(rivals.map(|it| Step {
+            edit: view.source(it.source).edit,
+            file: view.file,
+            hunks: sides(it).iter().map(hunk).collect(),
+        }));
     }
     found
 }
@@ -123,8 +142,13 @@ impl Step {
         let sources = BTreeSet::from_iter(here.map(|(id, _)| id.op));
         edits.retain(|id, edit| {
             // Work on a branch spends no gaps.
-            let removes =
-                || deletes(edit) || edit.hunks().iter().any(|it| it.spends.is_empty() || removed_by(it) > 0);
+            let may_be_cut = |it: &Hunk| {
+                let is_enough = |paste: &End| 2 * removed_by(it) > paste.texts.len();
+                it.spends.is_empty()
+                    || removed_by(it) > 0 && it.lines.is_empty()
+                    || pastes.iter().any(is_enough)
+            };
+            let removes = || deletes(edit) || edit.hunks().iter().any(may_be_cut);
             edit.file(*id) != self.file
                 && edit.settles().is_empty()
                 && (!pastes.is_empty() && removes() || !sources.contains(&id.op) && writes_one(edit))
@@ -143,7 +167,7 @@ struct End<'s> {
 }
 
 impl LineMoves {
-    /// Takes in what an edit has moved together with one of `others`, which are of other changes and files.
+    /// Takes in what an edit has moved together with one of `others`, which are of other changes.
     ///
     /// Two changes often have some line in common. So one hunk must have most of the edit's, or be wholly a part of it.
     pub fn add_in_two_changes<'s>(&mut self, own: &Step, others: impl IntoIterator<Item = &'s Step>) {
@@ -151,11 +175,13 @@ impl LineMoves {
         for other in others {
             let (theirs, [here, there]) = (other.ends(), [own, other].map(|it| (it.edit, it.file)));
             for (side, (left, arrived)) in [(here, there), (there, here)].into_iter().enumerate() {
-                let plain = ends[side].iter().filter(|it| it.is_plain);
+                let plain = ends[side].iter().filter(|it| it.is_plain || own.file == other.file);
                 for (end, far) in plain.flat_map(|end| theirs[1 - side].iter().map(move |far| (end, far))) {
                     let shared = &end.texts & &far.texts;
-                    if 2 * shared.len() > end.texts.len() || far.is_bare && shared == far.texts {
-                        let is_clean = end.is_bare && far.is_bare && end.texts == far.texts;
+                    let is_within = far.is_bare && shared == far.texts;
+                    if 2 * shared.len() > end.texts.len() || is_within {
+                        let is_clean =
+                            is_within && (own.file == other.file || end.is_bare && end.texts == shared);
                         let found =
                             Move { left: vec![left], arrived: vec![arrived], is_clean, is_reset: false };
                         shared.into_iter().for_each(|text| self.add_one(text, found.clone()));
@@ -166,15 +192,25 @@ impl LineMoves {
     }
 }
 
-impl Facts {
-    /// For each of some edits that may cut or paste, its step and those of the edits that may have the other end.
-    pub(crate) fn steps_around(&self, edits: &BTreeSet<EditId>) -> Planning<Vec<(&Step, Vec<&Step>)>> {
-        let edits = BTreeMap::from_iter(all(edits.iter().map(|id| Ok((*id, edit_in(self, *id)?))))?);
-        let ends = edits.into_iter().filter(|(_, edit)| edit.is_some_and(may_cut_or_paste)).take(MOST_ENDS);
-        all(ends.map(|(id, _)| {
-            let (own, around) = (self.step(id), self.related(Related::Around(id.op)));
-            let (own, around) = both(own, around)?;
-            Ok((own, all(own.other_ends(work_of(around)).into_keys().map(|id| self.step(id)))?))
-        }))
+impl Draft {
+    /// Adds the other ends of those [suspects](Suspect) that the decision takes back.
+    pub(crate) fn find_other_ends(&mut self, facts: &Facts) -> Planning<()> {
+        let (Findings { ends, moves, .. }, tally) = (&mut *self.findings, &self.deciding.tally);
+        let writers = tally.writers();
+        let at_stake =
+            ends.iter().filter(|(id, end)| writers.contains(id) || end.is_remover && tally.has_gains());
+        let at_stake = all(at_stake
+            .map(|(id, end)| Ok(edit_in(facts, *id)?.is_some_and(may_cut_or_paste).then_some((id, end)))))?;
+        let found = all(at_stake.into_iter().flatten().take(MOST_ENDS).map(|(id, end)| {
+            let around = facts.related(Related::Around(id.op))?;
+            if around.is_empty() {
+                return Ok(None);
+            }
+            let own = end.shown.as_ref().map_or_else(|| facts.step(*id), Ok)?;
+            Ok(Some((own, all(own.other_ends(work_of(around)).into_keys().map(|id| facts.step(id)))?)))
+        }))?;
+        found.into_iter().flatten().for_each(|(own, others)| moves.add_in_two_changes(own, others));
+        ends.clear();
+        Ok(())
     }
 }

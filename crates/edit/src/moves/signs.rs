@@ -39,6 +39,10 @@ impl<'t> Exchange<'t> {
         Self { removed: texts(removed), added: texts(added), continues: false }
     }
 
+    pub fn reversed(&self) -> Self {
+        Self { removed: self.added.clone(), added: self.removed.clone(), ..*self }
+    }
+
     /// How many more lines it leaves of each text that is `wanted`.
     pub fn balance(&self, wanted: impl Fn(&[u8]) -> bool) -> FxHashMap<&'t [u8], isize> {
         let mut balance = FxHashMap::default();

@@ -18,14 +18,15 @@ use crate::track::record::{Ref, Standing};
 use crate::{Map, Set};
 
 const PAGE: Ref = 32;
-/// A search goes through so many edits, and reads so many of those that are on no page which was kept.
+/// A search goes through so many edits, whichever pages are kept.
 const MOST_EDITS: Ref = 1 << 16;
-const MOST_READ: usize = 1024;
-/// A quick one gives up sooner.
+/// A quick one gives no answer past so many, or past so many edits or lines that are on no page which was kept.
 const QUICK_EDITS: Ref = 1 << 13;
+const QUICK_READ: usize = 1024;
 const QUICK_LINES: usize = 1024;
-/// Going back from an edit, it stops after so many in a row that are too old.
+/// Going back from an edit, it stops after so many in a row that are too old, or so many in all.
 const OLDER: usize = 4;
+const MOST_OLDER: usize = 512;
 /// It names so many edits for one text, the latest.
 const EACH: usize = 16;
 /// An author's own cut is sought among so many edits before its paste, and among so many of those that are the author's.
@@ -108,7 +109,7 @@ impl FileState<'_> {
             let key = if is_full { Some((reader.header(end - 1)?.source.edit, end)) } else { None };
             let page = match key.and_then(|key| pages.get(key)) {
                 Some(kept) => kept,
-                None if read >= MOST_READ => break,
+                None if is_quick && read >= QUICK_READ => return Ok(None),
                 None => {
                     read += edits.len();
                     let Some(page) = reader.removed(edits, &mut room)?.map(Arc::new) else { return Ok(None) };
@@ -199,7 +200,7 @@ impl Reader<'_> {
             last = last.max(self.track.records.find(edit, self.archive)?.unwrap_or(0));
         }
         let (since, mut first) = (self.header(last)?.source.stamp.saturating_sub(UNDER_WAY_MS), last + 1);
-        for edit in (1..last).rev().take(MOST_READ / 2) {
+        for edit in (1..last).rev().take(MOST_OLDER) {
             if self.track.records.header(edit, self.archive)?.source.stamp >= since {
                 first = edit;
             } else if (first - edit) as usize > OLDER {

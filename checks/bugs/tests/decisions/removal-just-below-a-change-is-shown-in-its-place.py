@@ -1,6 +1,6 @@
 """Ada moves `a` down past `b`, and undoes that. So the undo changes two places, with one line between them. Bob's stale edit is held.
 Wrong: the listing has the undo's removal one line too low, and keeping Bob's edit puts `a` there, below `c`.
-Right: the removal is shown just after `b`, and the keep gives Bob's file."""
+Right: the removal is shown just after `b`. The keep adds Bob's line, and leaves `a` where the undo has put it."""
 
 from desk import *
 
@@ -19,4 +19,4 @@ removals = [side["line"] for it in conflict["contenders"] for side in it["sides"
 need(removals, f"the undo removes no `a`: {conflict}")
 ada.decide(ada.conflicts()[0], keep=held.op)
 lines = ada.read("f").text.split()
-verdict(removals == [4] and lines == ["top", "bob", "b", "a", "c", "end"], removals, lines)
+verdict(removals == [4] and lines == ["top", "a", "bob", "b", "c", "end"], removals, lines)

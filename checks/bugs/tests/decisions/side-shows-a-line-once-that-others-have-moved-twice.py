@@ -1,6 +1,8 @@
 """B reads a file. A moves a line down, C rewrites its neighbour, and C moves the line up. B adds a line above it, and is held.
 Right: B's side and its base show the line once. CONTROL=1: C does not move it."""
 
+# Known issue: If others move a line twice beside your held edit, its side can show that line twice. A keep that would double it is refused: give the merged file. [wrong answer]
+
 from story import *
 
 A, B, C = start("ABC")

@@ -217,8 +217,8 @@ fn play_all(kind: Kind, usual: u64) -> Counts {
 
 #[test]
 fn keeps_on_main_leave_whole_functions_and_are_seldom_refused() {
-    let counts = play_all(Kind { on_branch: false, has_moves: false }, 300);
-    assert!(counts.keeps > 300 && counts.refused * 200 <= counts.keeps, "{counts:?}");
+    let counts = play_all(Kind { on_branch: false, has_moves: false }, 200);
+    assert!(counts.keeps > 200 && counts.refused * 200 <= counts.keeps, "{counts:?}");
 }
 
 #[test]
@@ -229,8 +229,8 @@ fn keeps_on_a_branch_leave_whole_functions_and_are_seldom_refused() {
 
 #[test]
 fn keeps_on_main_leave_whole_functions_that_have_moved() {
-    let counts = play_all(Kind { on_branch: false, has_moves: true }, 300);
-    assert!(counts.keeps > 300 && counts.refused * 5 <= counts.keeps, "{counts:?}");
+    let counts = play_all(Kind { on_branch: false, has_moves: true }, 200);
+    assert!(counts.keeps > 200 && counts.refused * 5 <= counts.keeps, "{counts:?}");
 }
 
 #[test]

@@ -3,75 +3,105 @@
 //! When a function moves, a diff may leave its `Ok(())` and `}` where they are, as the end of another. Their ids then belong
 //! to one function on one side and to another on the other, so a choice by ids can cut either up, though every text adds up.
 
-use ogv_core::{Error, RepoPath, error};
+use ogv_core::{RepoPath, Result, fail};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::counting::merged_file::{counted, quoted};
-use crate::text::line::{Line, is_worded};
+use crate::text::line::{Line, LineId, is_worded};
 
-/// The texts that some lines have under several ids.
+/// The texts of some `old` lines that any of the `new` ones has under another id.
 pub(crate) fn written_again<'l, 'a: 'l>(
-    lines: impl IntoIterator<Item = &'l Line<'a>>,
+    old: impl Iterator<Item = &'l Line<'a>>,
+    new: impl Iterator<Item = &'l Line<'a>>,
 ) -> FxHashSet<&'l [u8]> {
-    let mut first = FxHashMap::default();
-    let worded = lines.into_iter().filter(|it| is_worded(&it.text)).map(|it| (counted(&it.text), it.id()));
-    worded.filter(|(text, id)| first.entry(*text).or_insert(*id) != id).map(|it| it.0).collect()
+    let entry = |line: &'l Line| (counted(&line.text), line.id());
+    let old = FxHashMap::from_iter(old.filter(|it| is_worded(&it.text)).map(entry));
+    new.map(entry).filter(|(text, id)| old.get(text).is_some_and(|it| it != id)).map(|it| it.0).collect()
 }
 
 /// A version of a file or of a part of it, with the place of each text that it has once.
-struct Version<'l> {
-    texts: Vec<&'l [u8]>,
+struct Passage<'l, 'a> {
+    lines: &'l [&'l Line<'a>],
     places: FxHashMap<&'l [u8], Option<usize>>,
 }
 
-impl<'l> Version<'l> {
-    fn of(lines: &[&'l Line]) -> Self {
-        let (texts, mut places) =
-            (Vec::from_iter(lines.iter().map(|it| counted(&it.text))), FxHashMap::default());
-        for (at, text) in texts.iter().enumerate() {
-            places.entry(*text).and_modify(|it| *it = None).or_insert(Some(at));
+impl<'l, 'a> Passage<'l, 'a> {
+    fn of(lines: &'l [&'l Line<'a>]) -> Self {
+        let mut places = FxHashMap::default();
+        for (at, line) in lines.iter().enumerate() {
+            places.entry(counted(&line.text)).and_modify(|it| *it = None).or_insert(Some(at));
         }
-        Self { texts, places }
+        Self { lines, places }
     }
 
-    /// The lines below or above one, as far as its paragraph goes.
-    fn beside(&self, text: &[u8], is_below: bool) -> Option<impl Iterator<Item = &'l [u8]>> {
+    /// The id of the line with a text, and the texts below or above it as far as its paragraph goes.
+    fn beside(&self, text: &[u8], step: isize) -> Option<(LineId, impl Iterator<Item = &'l [u8]>)> {
         let at = (*self.places.get(text)?)?;
-        let places = (1..).map(move |far| if is_below { at + far } else { at.wrapping_sub(far) });
-        Some(places.map_while(|at| self.texts.get(at).copied()).take_while(|it| !it.is_empty()))
+        let row = (1..).map_while(move |far| self.lines.get(at.checked_add_signed(far * step)?));
+        Some((self.lines[at].id()?, row.map(|it| counted(&it.text)).take_while(|it| !it.is_empty())))
     }
 }
 
-/// Refuses a `merged` file in which a `moved` line lacks repeated lines that it has beside it in all `sides`.
+/// Refuses a `merged` file in which a `moved` line lacks repeated lines that it has beside it on all `sides`, and that have
+/// moved with it. The `earlier` versions may show that too.
 pub(crate) fn refuse_tearing(
     moved: &FxHashSet<&[u8]>,
-    sides: &[Vec<&Line>],
+    [earlier, sides]: [&[Vec<&Line>]; 2],
     merged: &[&Line],
     path: &RepoPath,
-) -> Result<(), Error> {
-    let (sides, merged) = (Vec::from_iter(sides.iter().map(|it| Version::of(it))), Version::of(merged));
+) -> Result<()> {
+    let [earlier, sides] = [earlier, sides].map(|all| Vec::from_iter(all.iter().map(|it| Passage::of(it))));
+    let merged = Passage::of(merged);
     let all = sides.iter().chain([&merged]).flat_map(|it| &it.places);
     let repeated = FxHashSet::from_iter(all.filter(|it| it.1.is_none()).map(|it| *it.0));
     let is_repeated = |text: &[u8]| repeated.contains(text) || !is_worded(text);
-    let is_torn = |text: &[u8], is_below| {
-        let mut rows = Vec::from_iter(sides.iter().filter_map(|it| it.beside(text, is_below)));
-        let mut own = merged.beside(text, is_below).into_iter().flatten();
-        for far in 0.. {
+    let is_torn = |text: &[u8], step| {
+        let mut rows = Vec::from_iter(sides.iter().filter_map(|it| Some(it.beside(text, step)?.1)));
+        let mut agreed = std::iter::from_fn(|| {
             let next = Vec::from_iter(rows.iter_mut().map(Iterator::next));
-            let agreed = next.first().copied().flatten().filter(|_| next.iter().all(|it| *it == next[0]));
-            match agreed.filter(|it| far > 0 || is_repeated(it)) {
-                Some(wanted) if own.next() != Some(wanted) => return true,
-                Some(wanted) if is_repeated(wanted) => {}
-                _ => break,
-            }
+            next.first().copied().flatten().filter(|_| next.iter().all(|it| *it == next[0]))
+        });
+        let mut wanted = Vec::from_iter(agreed.next().filter(|it| is_repeated(it)));
+        // The first line that is not repeated says whose end they are.
+        while let Some(next) = wanted.last().filter(|it| is_repeated(it)).and_then(|_| agreed.next()) {
+            wanted.push(next);
         }
-        false
+        let places = earlier.iter().chain(&sides).filter_map(|it| it.beside(text, step));
+        let alike = places.filter_map(|(id, mut row)| (row.next()? == *wanted.first()?).then_some(id));
+        FxHashSet::from_iter(alike).len() > 1
+            && merged.beside(text, step).is_some_and(|(_, row)| !row.take(wanted.len()).eq(wanted))
     };
-    let mut moved = merged.texts.iter().filter(|it| moved.contains(*it) && !repeated.contains(*it));
-    moved.find(|it| is_torn(it, true) || is_torn(it, false)).map_or(Ok(()), |text| {
-        Err(error!(
+    let texts = merged.lines.iter().map(|it| counted(&it.text));
+    let mut texts = texts.filter(|it| moved.contains(it) && !repeated.contains(it));
+    if let Some(text) = texts.find(|it| is_torn(it, 1) || is_torn(it, -1)) {
+        fail!(
             Ambiguous, "this would part the line {:?} of {path:?}, which may have been moved, from its block", quoted(text);
             "give the merged file"
-        ))
-    })
+        );
+    }
+    Ok(())
+}
+
+/// How many more braces some lines open than they close.
+pub(crate) fn depth<'l, 'a: 'l>(lines: impl IntoIterator<Item = &'l Line<'a>>) -> isize {
+    let bytes = lines.into_iter().flat_map(|it| it.text.iter());
+    bytes.map(|byte| isize::from(*byte == b'{') - isize::from(*byte == b'}')).sum()
+}
+
+/// Refuses a `merged` file whose braces do not pair up, if those of the file `now` do, and the kept sides have `wanted` no more [`depth`].
+/// Where lines have moved, it has the end of a block without its start, or the reverse.
+pub(crate) fn refuse_stray_braces(
+    now: &[Line],
+    wanted: isize,
+    merged: &[&Line],
+    path: &RepoPath,
+) -> Result<()> {
+    let made = depth(merged.iter().copied());
+    if made != 0 && wanted == 0 && depth(now) == 0 {
+        fail!(
+            Ambiguous, "this would leave an odd {:?} in {path:?}, of a block which may have been moved", if made > 0 { '{' } else { '}' };
+            "give the merged file"
+        );
+    }
+    Ok(())
 }

@@ -53,7 +53,7 @@ pub(crate) fn makers(view: &FileView) -> impl Fn(Range<usize>) -> Vec<OpId> {
 /// The texts that may have moved in a file, given its lines `now`, those that are `coming`, and what has been cut from it. Of several equal lines,
 /// one that `is_old` tells nothing.
 ///
-/// Such a text has gone or come with no word that only its block has. Or the file has it once, from an edit that also cut it.
+/// Such a text has gone or come with no word that only its block has. Or one edit has both cut and written it.
 pub(crate) fn may_have_moved<'l, 'a>(
     [now, coming]: [Vec<&'l Line<'a>>; 2],
     cuts: &[Cut<'l, 'a>],
@@ -68,14 +68,20 @@ pub(crate) fn may_have_moved<'l, 'a>(
     }
     let is_bare = |block: &[&'l Line<'a>]| !block.iter().any(|it| is_worded(&it.text) && !known[text(it)].2);
     let blocks = cuts.iter().map(|it| &it.lines).chain([&now, &coming]);
-    let written = blocks.flat_map(|it| it.chunk_by(|a, b| writer(a) == writer(b))).filter(|it| is_bare(it));
-    let pasted =
-        written.flatten().filter(|it| known[text(it)].1 <= 1 || it.id().is_none_or(|id| !is_old(&id)));
+    let bare = blocks.flat_map(|it| it.chunk_by(|a, b| writer(a) == writer(b))).filter(|it| is_bare(it));
+    let pasted = bare.flatten().filter(|it| known[text(it)].1 <= 1 || it.id().is_none_or(|id| !is_old(&id)));
     let cut = cuts.iter().filter(|it| is_bare(&it.lines)).flat_map(|it| &it.lines);
+    let written =
+        FxHashSet::from_iter(now.iter().chain(&coming).filter_map(|it| Some((text(it), writer(it)?.op))));
     let by_its_writer = cuts.iter().flat_map(|cut| {
-        cut.lines.iter().filter(
-            |it| matches!(known[text(it)], (Some((writer, _)), 1, true) if cut.by.contains(&writer.op)),
-        )
+        let written = &written;
+        let has_written = move |line: &'l Line<'a>| {
+            let is_copier = |op: &OpId| {
+                writer(line).is_none_or(|it| it.op != *op) && written.contains(&(text(line), *op))
+            };
+            cut.by.iter().any(is_copier)
+        };
+        cut.lines.iter().filter(move |it| has_written(it))
     });
     pasted.chain(cut).chain(by_its_writer).map(|it| text(it)).collect()
 }

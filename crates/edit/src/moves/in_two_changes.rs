@@ -112,15 +112,17 @@ fn worded(lines: &[Bytes]) -> Texts<'_> {
 }
 
 impl Step {
-    /// The texts that its hunks have cut, and those that they have pasted.
-    fn ends(&self) -> [Vec<End<'_>>; 2] {
+    /// The texts that its hunks have cut, and those that they have pasted. A text that it has moved within its file is none of
+    /// another file's.
+    fn ends(&self, is_for_its_file: bool) -> [Vec<End<'_>>; 2] {
         [0, 1].map(|side| {
-            let elsewhere = Texts::from_iter(self.hunks.iter().flat_map(|it| worded(&it[1 - side])));
+            let hunks = self.hunks.iter().filter(|_| !is_for_its_file);
+            let elsewhere = Texts::from_iter(hunks.flat_map(|it| worded(&it[1 - side])));
             let end = |hunk: &'_ [Vec<Bytes>; 2]| (hunk[side].len(), hunk[1 - side].len());
             let ends = self.hunks.iter().map(|hunk| {
                 let (own, other) = end(hunk);
                 End {
-                    texts: &worded(&hunk[side]) - &elsewhere,
+                    texts: &(&worded(&hunk[side]) - &worded(&hunk[1 - side])) - &elsewhere,
                     is_bare: other == 0,
                     is_plain: mostly(own, other),
                 }
@@ -132,7 +134,7 @@ impl Step {
     /// Those of some edits of other files that may have the other end of a cut or a paste of this one's.
     pub fn other_ends<'w>(&self, mut edits: Work<'w>) -> Work<'w> {
         let [cuts, pastes] =
-            self.ends().map(|ends| Vec::from_iter(ends.into_iter().filter(|it| it.is_plain)));
+            self.ends(false).map(|ends| Vec::from_iter(ends.into_iter().filter(|it| it.is_plain)));
         let is_cut = |line: &[u8]| cuts.iter().any(|it| it.texts.contains(counted(line)));
         let writes_one = |edit: &Edit| {
             edit.pieces().any(|it| matches!(it, Piece::Text(text) if split_lines(text).any(is_cut)))
@@ -171,17 +173,18 @@ impl LineMoves {
     ///
     /// Two changes often have some line in common. So one hunk must have most of the edit's, or be wholly a part of it.
     pub fn add_in_two_changes<'s>(&mut self, own: &Step, others: impl IntoIterator<Item = &'s Step>) {
-        let ends = own.ends();
+        let ends = [false, true].map(|it| own.ends(it));
         for other in others {
-            let (theirs, [here, there]) = (other.ends(), [own, other].map(|it| (it.edit, it.file)));
+            let is_here = own.file == other.file;
+            let ends = &ends[usize::from(is_here)];
+            let (theirs, [here, there]) = (other.ends(is_here), [own, other].map(|it| (it.edit, it.file)));
             for (side, (left, arrived)) in [(here, there), (there, here)].into_iter().enumerate() {
-                let plain = ends[side].iter().filter(|it| it.is_plain || own.file == other.file);
+                let plain = ends[side].iter().filter(|it| it.is_plain || is_here);
                 for (end, far) in plain.flat_map(|end| theirs[1 - side].iter().map(move |far| (end, far))) {
                     let shared = &end.texts & &far.texts;
                     let is_within = far.is_bare && shared == far.texts;
                     if 2 * shared.len() > end.texts.len() || is_within {
-                        let is_clean =
-                            is_within && (own.file == other.file || end.is_bare && end.texts == shared);
+                        let is_clean = is_within && (is_here || end.is_bare && end.texts == shared);
                         let found =
                             Move { left: vec![left], arrived: vec![arrived], is_clean, is_reset: false };
                         shared.into_iter().for_each(|text| self.add_one(text, found.clone()));

@@ -176,7 +176,8 @@ impl Story<'_> {
             }
         }
         let (last, who) = (self.read().await, self.anyone().await);
-        if self.kind.on_branch && conflicts(&who).await.is_empty() {
+        let differs = self.world.read("f").await.lines.text != last.lines.text;
+        if self.kind.on_branch && differs && conflicts(&who).await.is_empty() {
             admin.submit_branch("b", None, "").await.map_err(|error| error.to_string())?;
             if self.world.read("f").await.lines.text != last.lines.text {
                 return Err("main differs from the branch that it has merged".into());

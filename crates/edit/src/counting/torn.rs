@@ -88,16 +88,21 @@ pub(crate) fn depth<'l, 'a: 'l>(lines: impl IntoIterator<Item = &'l Line<'a>>) -
     bytes.map(|byte| isize::from(*byte == b'{') - isize::from(*byte == b'}')).sum()
 }
 
-/// Refuses a `merged` file whose braces do not pair up, if those of the file `now` do, and the kept sides have `wanted` no more [`depth`].
-/// Where lines have moved, it has the end of a block without its start, or the reverse.
+/// Refuses a `merged` file whose braces do not pair up, if those of the file `now` do, and the kept sides have `wanted` no
+/// more [`depth`]. If a line that is not repeated has `moved`, it has the end of a block without its start, or the reverse.
 pub(crate) fn refuse_stray_braces(
-    now: &[Line],
-    wanted: isize,
+    moved: &FxHashSet<&[u8]>,
+    (now, wanted): (&[Line], isize),
     merged: &[&Line],
     path: &RepoPath,
 ) -> Result<()> {
     let made = depth(merged.iter().copied());
-    if made != 0 && wanted == 0 && depth(now) == 0 {
+    let has_moved = || {
+        let mut counts = FxHashMap::from_iter(moved.iter().map(|text| (*text, 0)));
+        now.iter().for_each(|line| _ = counts.entry(counted(&line.text)).and_modify(|count| *count += 1));
+        counts.values().any(|count| *count <= 1)
+    };
+    if made != 0 && wanted == 0 && depth(now) == 0 && has_moved() {
         fail!(
             Ambiguous, "this would leave an odd {:?} in {path:?}, of a block which may have been moved", if made > 0 { '{' } else { '}' };
             "give the merged file"

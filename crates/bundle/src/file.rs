@@ -19,6 +19,8 @@ const BUFFER_BYTES: usize = 1 << 20;
 const FRAME_HEAD: usize = 8;
 /// The first byte of a [`Record::End`].
 const END: u8 = 2;
+/// One place in a trillion looks like the last frame by chance. A crafted file has millions, each with a checksum to work out.
+const ENDS_TRIED: usize = 4;
 
 #[derive(Serialize, Deserialize)]
 enum Record {
@@ -239,11 +241,12 @@ fn read_end(file: &File) -> Result<Cut> {
         let mut tail = vec![0; found.len().min(most as u64) as usize];
         let start = found.len() - tail.len() as u64;
         file.read_exact_at(&mut tail, start)?;
-        for frame in (0..tail.len().saturating_sub(FRAME_HEAD)).rev().map(|at| &tail[at..]) {
-            if frame[FRAME_HEAD] == END
-                && frame.starts_with(&((frame.len() - FRAME_HEAD) as u32).to_le_bytes())
-                && let Ok(Record::End(cut)) = read_record(&mut &*frame)
-            {
+        let frames = (0..tail.len().saturating_sub(FRAME_HEAD)).rev().map(|at| &tail[at..]);
+        let may_be_last = |frame: &&[u8]| {
+            frame[FRAME_HEAD] == END && frame.starts_with(&((frame.len() - FRAME_HEAD) as u32).to_le_bytes())
+        };
+        for mut frame in frames.filter(may_be_last).take(ENDS_TRIED) {
+            if let Ok(Record::End(cut)) = read_record(&mut frame) {
                 return Ok(cut);
             }
         }

@@ -16,6 +16,9 @@ pub const PARENTS_2: usize = 131_072;
 pub const LINES: usize = 1 << 20;
 /// The paths that a key is limited to.
 pub const KEY_PATHS: usize = 256;
+/// The bytes of those together, and of the paths of one rule. Every node keeps both at hand. Only for new operations.
+pub const KEY_PATH_BYTES: usize = 64 << 10;
+pub const RULE_PATH_BYTES: usize = 256 << 10;
 pub const BRANCH_NAME_BYTES: usize = 200;
 /// The branches that one change merges, or that one test names.
 pub const MERGED_BRANCHES: usize = 4096;

@@ -142,12 +142,12 @@ impl Guard {
     pub fn new(node: Arc<Node>, id: NodeId, pin: Pin) -> Result<Self> {
         let clients = Embedded::new((*node.layout()).clone(), id)?.within(node.budget());
         Ok(Self {
+            room: Room::within(node.budget().full_room),
             node,
             pin,
             clients,
             drafting_key: SecretKey::from_seed(rand::random()),
             signatures: Batcher::default(),
-            room: Room::default(),
         })
     }
 

@@ -10,19 +10,19 @@ use tokio::time::timeout;
 
 const BODY_BYTES: usize = 32 << 20;
 const BODY_TIME: Duration = Duration::from_secs(60);
-/// The large bodies in hand on one node. Smaller ones are bounded by the number of requests, so that
+/// A draft of as many files as it may have takes far fewer values.
+const MOST_VALUES: usize = 1 << 20;
+/// About what each takes once it is parsed.
+const VALUE_BYTES: usize = 32;
+/// The large bodies in hand take at most this part of a node's budget, as the work on one takes several times its bytes.
+const ROOM_SHARE: usize = 4;
+/// And at most so many bytes. Smaller ones are bounded by the number of requests, so that
 /// whoever uses up this room cannot stop ordinary edits.
 const ROOM_BYTES: usize = 8 * BODY_BYTES;
 const SMALL_BYTES: usize = 64 << 10;
 
 /// The memory that one node has for bodies.
 pub struct Room(Semaphore);
-
-impl Default for Room {
-    fn default() -> Self {
-        Self(Semaphore::new(ROOM_BYTES))
-    }
-}
 
 /// A body that has not been read to its end. Many clients send all of theirs before they look for an answer,
 /// and would see only a broken connection if it were refused unread. So when this is dropped, the rest is
@@ -45,6 +45,11 @@ impl Drop for Unread {
 }
 
 impl Room {
+    /// For a node whose budget has so many bytes. It has room for the largest body.
+    pub fn within(budget: usize) -> Self {
+        Self(Semaphore::new((budget / ROOM_SHARE).clamp(BODY_BYTES + MOST_VALUES * VALUE_BYTES, ROOM_BYTES)))
+    }
+
     /// The whole body, and the room that it takes until that is dropped.
     pub async fn read(&self, mut body: Unread) -> Result<(Bytes, SemaphorePermit<'_>)> {
         match timeout(BODY_TIME, self.fill(&mut body.0)).await {
@@ -71,6 +76,13 @@ impl Room {
             }
         }
         *body = Body::empty();
+        if bytes.len() > SMALL_BYTES {
+            let values = ogv_core::json_values(&bytes);
+            if values > MOST_VALUES {
+                fail!(TooLarge, "the body has more than {MOST_VALUES} values; send it in parts");
+            }
+            room.merge(self.take(values * VALUE_BYTES)?);
+        }
         Ok((bytes.into(), room))
     }
 

@@ -1,7 +1,7 @@
 //! Branches and rules, and the drafts that start, review, test, submit and close a branch.
 
 use axum::Json;
-use futures::{StreamExt, TryStreamExt};
+use futures::TryStreamExt;
 use ogv_client::{Client, Deed, ProtectionRule};
 use ogv_core::api::BranchFilter;
 use ogv_core::{Result, fail};
@@ -48,12 +48,9 @@ pub async fn branches(
     Params(paging): Params<Paging>,
 ) -> Answer<Page<ListedBranch>> {
     let filter = BranchFilter { prefix: prefix.unwrap_or_default(), author, ..BranchFilter::default() };
-    let (exact, after, limit) =
-        (client.snapshot().await?, paging.cursor(|it| Some(it.into()))?, paging.limit() as usize);
-    let mut items: Vec<ListedBranch> =
-        exact.branches(filter, after).take(limit + 1).map_ok(as_schema).try_collect().await?;
-    let next = (items.len() > limit).then(|| items[limit - 1].name.clone());
-    items.truncate(limit);
+    let (exact, after) = (client.snapshot().await?, paging.cursor(|it| Some(it.into()))?);
+    let (items, more) = paging.take(exact.branches(filter, after).map_ok(|it| -> ListedBranch { as_schema(it) })).await?;
+    let next = items.last().filter(|_| more).map(|last| last.name.clone());
     Ok(Json(Page { items, next, token: exact.token().to_string() }))
 }
 

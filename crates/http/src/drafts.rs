@@ -26,6 +26,8 @@ const CHANGES: usize = 10_000;
 /// A draft is built in the node's memory, so these bound the files in the directories that it moves, and the text that it reads.
 const MOVED_FILES: usize = 100_000;
 const READ_BYTES: usize = 256 << 20;
+/// About what a line takes while two texts are compared.
+const LINE_BYTES: usize = 64;
 
 /// Drafts that may take long, or much memory, take turns.
 static SLOW_DRAFTS: Semaphore = Semaphore::const_new(4);
@@ -314,6 +316,11 @@ impl Wish {
             if !files.insert(view.file) {
                 fail!(Malformed, "{:?} is changed twice", view.last_entry.path; "make it one change");
             }
+            let written = steps.iter().filter_map(|step| match step {
+                Step::Write(text) | Step::Splice(_, text) => Some(text),
+                _ => None,
+            });
+            client.count_for_good(written.chain([&view.lines.text]).map(|text| weight_of_lines(text)).sum())?;
             changes.extend(steps.into_iter().map(|step| Change::To(view.clone(), step)));
         }
         for NewFile { path, text, mode } in create {
@@ -361,6 +368,11 @@ impl Wish {
 }
 
 /// The token of a branch's tag reads that branch, so what was read with it says nothing of another.
+/// What it takes to compare a text by lines, beyond what the usual text of its size takes.
+fn weight_of_lines(text: &[u8]) -> usize {
+    (LINE_BYTES * ogv_core::count_lines(text) as usize).saturating_sub(2 * text.len())
+}
+
 pub fn require_own_branch(client: &Client, at: &str) -> Result<()> {
     if let Some(name) = Token::split_branch(at).1.filter(|name| client.branch_name() != Some(name)) {
         fail!(

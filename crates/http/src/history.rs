@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use axum::Json;
-use futures::{StreamExt, TryStreamExt};
+use futures::TryStreamExt;
 use ogv_client::{Client, Search};
 use ogv_core::api::OpKind;
 use ogv_core::{FileId, OpId, RepoPath, Result};
@@ -100,7 +100,7 @@ pub async fn log(
     let search = conditions
         .search(&client, scope.find(&client).await?.1, paging.cursor(|cursor| cursor.parse().ok())?)
         .await?;
-    let (exact, limit) = (client.snapshot().await?, paging.limit() as usize);
+    let exact = client.snapshot().await?;
     let logged = |ogv_client::Logged { credit, kind, message, labels, parents, files, withdrawn }| {
         let (op, vouched) =
             (credit.op.to_string(), credit.vouched_by.as_ref().map(|_| credit.author.clone()));
@@ -112,10 +112,8 @@ pub async fn log(
             withdrawn,
         }
     };
-    let mut items: Vec<Logged> =
-        exact.search_log(search).take(limit + 1).map_ok(logged).try_collect().await?;
-    let next = (items.len() > limit).then(|| items[limit - 1].summary.op.clone());
-    items.truncate(limit);
+    let (items, more) = paging.take(exact.search_log(search).map_ok(logged)).await?;
+    let next = items.last().filter(|_| more).map(|last| last.summary.op.clone());
     Ok(Json(Page { items, next: next_on(&client, next), token: exact.token().to_string() }))
 }
 

@@ -1,6 +1,7 @@
 //! What requests carry: tokens, pages, targets and bodies.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 
 use axum::body::Bytes;
@@ -8,10 +9,11 @@ use axum::extract::{FromRequestParts, Request, State};
 use axum::http::request::Parts;
 use axum::middleware::Next;
 use axum::response::Response;
+use futures::{Stream, TryStreamExt};
 use ogv_client::Client;
 use ogv_core::api::Target;
-use ogv_core::{Code, FileId, RepoPath, Result, Token, Wanted};
-use serde::Deserialize;
+use ogv_core::{Code, FileId, RepoPath, Result, Token, Wanted, limits};
+use serde::{Deserialize, Serialize};
 use serde::de::DeserializeOwned;
 use utoipa::IntoParams;
 use utoipa::openapi::{OpenApi, RefOr};
@@ -131,6 +133,19 @@ pub struct Paging {
 impl Paging {
     pub fn limit(&self) -> u32 {
         self.limit.unwrap_or(PAGE).clamp(1, LARGEST_PAGE)
+    }
+
+    /// The items of a page, and whether there are more. It ends early once their JSON has [`limits::PAGE_BYTES`].
+    pub async fn take<T: Serialize>(&self, all: impl Stream<Item = Result<T>>) -> Result<(Vec<T>, bool)> {
+        let (mut all, mut items, mut bytes) = (pin!(all), Vec::new(), 0);
+        while let Some(item) = all.try_next().await? {
+            if items.len() == self.limit() as usize || bytes >= limits::PAGE_BYTES {
+                return Ok((items, true));
+            }
+            bytes += serde_json::to_vec(&item).map_err(std::io::Error::from)?.len();
+            items.push(item);
+        }
+        Ok((items, false))
     }
 
     /// Pages from different cuts could skip or repeat items, so a cursor needs `at`.

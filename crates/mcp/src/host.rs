@@ -17,9 +17,11 @@ use crate::turns::Line;
 
 /// The method of a request that stands for one which could not be read. Its parameters have the `cause`.
 pub const UNREADABLE: &str = "ogv/unreadable";
+/// In one message. Each may take hundreds of bytes once it is parsed, and the library parses it several times.
+const MOST_VALUES: usize = 100_000;
 
 /// Copies the host's messages. The library would pass over a request with half an emoji in silence, and the host would
-/// wait for ever. So each such one is replaced.
+/// wait for ever. So each such one is replaced, as is one with too many values.
 pub async fn pass_on(
     input: impl AsyncRead + Unpin,
     mut output: impl AsyncWrite + Unpin,
@@ -36,12 +38,19 @@ pub async fn pass_on(
         if (&mut input).take(DEFAULT_MAX_LINE_LENGTH as u64).read_until(b'\n', &mut line).await? == 0 {
             return Ok(());
         }
-        if let Err(cause) = serde_json::from_slice::<Value>(&line)
+        let is_large = ogv_core::json_values(&line) > MOST_VALUES;
+        let cause = match is_large {
+            true => Some(format!("it has more than {MOST_VALUES} values; make it in parts")),
+            false => serde_json::from_slice::<Value>(&line).err().map(|cause| format!("{cause}; a string may end within an emoji")),
+        };
+        if let Some(cause) = cause
             && let Ok(Request { id, .. }) = serde_json::from_slice(&line)
         {
-            let params = json!({"cause": cause.to_string()});
+            let params = json!({"cause": cause});
             let request = json!({"jsonrpc": "2.0", "id": id, "method": UNREADABLE, "params": params});
             line = format!("{request}\n").into();
+        } else if is_large {
+            line = b"\n".into();
         }
         output.write_all(&line).await?;
     }

@@ -298,7 +298,7 @@ impl ServerHandler for Agent {
         }
         let cause = request.params.as_ref().and_then(|it| it["cause"].as_str()).unwrap_or_default();
         let message =
-            format!("the call did nothing, as it cannot be read ({cause}); a string may end within an emoji");
+            format!("the call did nothing, as it cannot be read: {cause}");
         Err(ErrorData::parse_error(message, None))
     }
 }

@@ -15,6 +15,8 @@ pub const RULES_PATH: &str = ogv_core::api::RULE_PATHS[1];
 /// Every node compiles the rules, so it takes no more than so many, from so many bytes at the file's start.
 const RULES: usize = 1000;
 pub(crate) const RULES_BYTES: usize = 64 << 10;
+/// The same for `.gitattributes`, most of whose lines are of no concern here.
+pub(crate) const ATTRIBUTES_BYTES: usize = 4 << 20;
 
 /// What to do about a generated file that two have changed.
 pub const GENERATE_AGAIN: &str = "it is a generated file, which is never merged; take the newest version, generate it again, and land that";
@@ -33,8 +35,20 @@ enum Kind {
 impl Rules {
     /// Those of the root's `.gitattributes`, and then those of `.ogvrules`, whose faults it gives.
     pub fn of(attributes: &[u8], text: &[u8]) -> (Self, Vec<Left>) {
-        let gits = rules_of_attributes(&RepoPath::default(), attributes).join("\n");
-        let ((Self(first), _), (Self(rest), faults)) = (Self::parse(gits.as_bytes()), Self::parse(text));
+        let mut start = attributes;
+        if start.len() > ATTRIBUTES_BYTES {
+            start = &start[..start[..ATTRIBUTES_BYTES].iter().rposition(|&byte| byte == b'\n').map_or(0, |at| at + 1)];
+        }
+        let gits = rules_of_attributes(&RepoPath::default(), start).join("\n");
+        let ((Self(first), _), (Self(rest), mut faults)) = (Self::parse(gits.as_bytes()), Self::parse(text));
+        if start.len() < attributes.len() {
+            let index = ogv_core::count_lines(start);
+            let reason = format!(
+                "line {} is saved, but marks no file: it is past the limit of {ATTRIBUTES_BYTES} bytes, as are all after it",
+                index + 1
+            );
+            faults.push(Left { path: crate::ATTRIBUTES_NAME.into(), line: Some(index), reason });
+        }
         (Self([first, rest].concat()), faults)
     }
 

@@ -4,13 +4,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
-use ogv_core::{Result, fail};
+use ogv_core::api::{Answer, Reply};
+use ogv_core::{Result, codec, fail};
 use ogv_net::{Budget, Lease, Need};
+use parking_lot::Mutex;
 
 use crate::retry::overloaded;
 
 /// A client that keeps no more than this is never refused.
 const FREE_BYTES: usize = 1 << 20;
+/// The page that has come, the one before it, and what is being made of them.
+const PAGE_COPIES: usize = 3;
 
 /// One client's share.
 #[derive(Clone)]
@@ -18,6 +22,14 @@ pub(crate) struct Allowance {
     pub budget: Arc<Budget>,
     most: usize,
     kept: Arc<AtomicUsize>,
+    /// What it counts until the client is dropped.
+    lasting: Arc<Mutex<Lasting>>,
+}
+
+#[derive(Default)]
+struct Lasting {
+    largest_page: usize,
+    leases: Vec<Lease>,
 }
 
 struct Kept {
@@ -29,11 +41,11 @@ struct Kept {
 
 impl Allowance {
     pub fn new(budget: Arc<Budget>) -> Self {
-        Self { most: budget.full_room / 8 * 5, budget, kept: Arc::default() }
+        Self { most: budget.full_room / 8 * 5, budget, kept: Arc::default(), lasting: Arc::default() }
     }
 
     pub fn for_another_client(&self) -> Self {
-        Self { kept: Arc::default(), ..self.clone() }
+        Self { kept: Arc::default(), lasting: Arc::default(), ..self.clone() }
     }
 
     /// It never waits for room, as two clients could each keep what the other waits for.
@@ -42,15 +54,58 @@ impl Allowance {
         let mut kept = Kept { bytes, weight, all: self.kept.clone(), lease: None };
         // One file has limits of its own.
         if before > FREE_BYTES {
-            if before + weight > self.most {
-                fail!(
-                    TooLarge, "that takes more than the {} MiB of files and work that this node reads for one call or merge", self.most >> 20;
-                    "give the nodes more memory, or do it in parts: for a merge, land each part on a new branch"
-                );
-            }
-            kept.lease = Some(self.budget.try_lease(Need::Kept, weight).ok_or_else(overloaded)?);
+            self.check(before + weight)?;
+            kept.lease = Some(self.lease(weight)?);
         }
         Ok(Bytes::from_owner(kept))
+    }
+
+    /// Counts `weight` for as long as the client lasts.
+    pub fn keep(&self, weight: usize) -> Result<()> {
+        let all = self.kept.fetch_add(weight, Relaxed) + weight;
+        if weight > 0 && all > FREE_BYTES {
+            self.check(all)?;
+            self.lasting.lock().leases.push(self.lease(weight)?);
+        }
+        Ok(())
+    }
+
+    /// Counts a list that has come. Keys and tags are gathered whole, and other lists are gone through page by page.
+    pub fn count_list(&self, reply: &Reply) -> Result<()> {
+        match reply {
+            Reply::Grants(_) | Reply::Tags(_) | Reply::Answer(Answer::Keys(_)) => self.keep(2 * codec::size(reply)),
+            Reply::List(_)
+            | Reply::Changed(_)
+            | Reply::Conflicts(_)
+            | Reply::History(_)
+            | Reply::Scan { .. }
+            | Reply::Answer(
+                Answer::Log(_) | Answer::FileLog(_) | Answer::Changes(_) | Answer::Conflicts(_) | Answer::Branches(_),
+            ) => {
+                let (size, mut lasting) = (codec::size(reply), self.lasting.lock());
+                if size > lasting.largest_page.max(FREE_BYTES / PAGE_COPIES) {
+                    let lease = self.lease(PAGE_COPIES * (size - lasting.largest_page))?;
+                    lasting.largest_page = size;
+                    lasting.leases.push(lease);
+                }
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn check(&self, all: usize) -> Result<()> {
+        if all > self.most {
+            fail!(
+                TooLarge, "that takes more than the {} MiB of files and work that this node reads for one call or merge", self.most >> 20;
+                "give the nodes more memory, or do it in parts: for a merge, land each part on a new branch"
+            );
+        }
+        Ok(())
+    }
+
+    fn lease(&self, weight: usize) -> Result<Lease> {
+        self.budget.try_lease(Need::Kept, weight).ok_or_else(overloaded)
     }
 }
 

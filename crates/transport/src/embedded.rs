@@ -46,7 +46,10 @@ impl Answerer {
                 saving.note_attempt(is_repeat, retry.began.elapsed().as_millis() as u32);
             }
             let answer = (self.answer)(Request { token: token.clone(), exact: chain.exact, call });
-            let reply = match HAS_BEGUN.scope(has_begun, answer).await {
+            let counted = HAS_BEGUN.scope(has_begun, answer).await.and_then(|response| {
+                self.allowance.iter().try_for_each(|it| it.count_list(&response.reply)).map(|()| response)
+            });
+            let reply = match counted {
                 Err(error) if replies.is_empty() => return Err(error),
                 answer => answer.map(|response| {
                     token = response.token;
@@ -77,6 +80,11 @@ impl Client {
     /// Inside a node, counts an operation in its budget. Decoded, it takes about as much again.
     pub fn counted_operation(&self, op: Bytes) -> Result<Bytes> {
         self.counted(op.clone(), 2 * op.len())
+    }
+
+    /// Inside a node, counts `weight` in its budget for as long as this client lasts, or fails for want of room.
+    pub fn count_for_good(&self, weight: usize) -> Result<()> {
+        self.allowance().map_or(Ok(()), |allowance| allowance.keep(weight))
     }
 
     /// Inside a node, counts `weight` in its budget until all of `bytes` is dropped, or fails for want of room.

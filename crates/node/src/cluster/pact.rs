@@ -99,7 +99,7 @@ pub enum Answer {
 }
 
 /// What every release says of a node's status. Of the metrics, nodes rely only on `release`, `feature_level`,
-/// `supported_level`, `admits_format_1` and `client_connections`.
+/// `supported_level`, `admits_format_1`, `client_connections` and `work_full_bytes`.
 #[derive(Serialize, Deserialize)]
 pub struct Condition {
     pub health: Health,

@@ -18,6 +18,7 @@ mod packer;
 mod parents;
 mod paths;
 mod rights;
+mod room;
 mod signatures;
 mod signer;
 mod staleness;

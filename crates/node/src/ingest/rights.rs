@@ -18,6 +18,7 @@ use crate::ingest::adoption::AdoptionCheck;
 use crate::ingest::copies::check_copies;
 use crate::ingest::keys::Keys;
 use crate::ingest::late_work::check_opening;
+use crate::ingest::room::check_paths_kept;
 use crate::ingest::tuning::{LOOKS_AT_ONCE, SUPPORT_WAIT};
 use crate::query::Query;
 use crate::views::LiveView;
@@ -83,6 +84,7 @@ impl Rights {
         }
         catalog.features().admits(&signed.op)?;
         check_copies(&signed.op)?;
+        check_paths_kept(&signed.op)?;
         self.keys.check_in_force(catalog, signed.op.author)?;
         self.keys.check_change(catalog, &signed.op)?;
         Ok(found)

@@ -60,7 +60,7 @@ impl Query {
             Some(op) => Some(Stored { op, receipt: self.receipts.issue(id, position) }),
             None => fetched.next(),
         });
-        facts.works = Page::of(stored.collect(), count);
+        facts.works = Page::of(stored, count);
         facts.works.more = facts.works.items.len() < count;
         Ok(facts)
     }

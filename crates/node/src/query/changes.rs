@@ -34,15 +34,11 @@ impl Query {
         let live = self.views.covering(shards)?;
         let (since, snapshot) = (live.snapshot(&since, true).await?, live.snapshot(token, true).await?);
         let list = move |view: &View| {
-            let (Page { items, more }, mut found) =
-                (view.changed(&since, &scope, after, page(limit), &snapshot)?, Vec::new());
-            for changed in items {
-                found.push(FileChanges {
-                    operations: view.operations_between(changed.file, &since, &snapshot)?,
-                    changed,
-                });
-            }
-            let fitting = Page::of(found, page(limit));
+            let Page { items, more } = view.changed(&since, &scope, after, page(limit), &snapshot)?;
+            let found = items.into_iter().map(|changed| {
+                Ok(FileChanges { operations: view.operations_between(changed.file, &since, &snapshot)?, changed })
+            });
+            let fitting = Page::of(found, page(limit)).transpose()?;
             Ok(Page { more: more || fitting.more, ..fitting })
         };
         live.slowly(list).await

@@ -17,6 +17,7 @@ mod operations;
 mod picking;
 mod recall;
 mod search;
+mod weights;
 
 use std::sync::Arc;
 

@@ -15,6 +15,8 @@ const MOST_UNSHARED: usize = 32 << 10;
 const NEXT_UNSHARED: usize = 2 << 10;
 /// Each shared part has so many times the text of the next. So they are few, and a line is seldom copied.
 const GROWTH: usize = 8;
+/// A part that takes so much is joined with no other, since that may copy it. So its text is far from 4 GiB.
+const LARGE_PART: usize = 16 << 20;
 
 /// A blob is a line of no bytes.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -25,7 +27,7 @@ pub struct Pool {
     text: Vec<u8>,
     /// Where each line ends in `text`.
     #[serde(serialize_with = "write_ends", deserialize_with = "read_ends")]
-    ends: Vec<usize>,
+    ends: Vec<u32>,
     /// Ascending and apart: some lines of an edit, and the place of the first.
     segments: Vec<(Span<Ref>, u32)>,
     /// How much text it had when dead lines were last dropped.
@@ -65,7 +67,7 @@ impl Pool {
     /// The lines must have been taken in together.
     pub fn bytes(&self, at: u32, count: u32) -> &[u8] {
         let (Pool { text, ends, .. }, at) = self.part(at);
-        let offset = |line: u32| line.checked_sub(1).map_or(0, |previous| ends[previous as usize]);
+        let offset = |line: u32| line.checked_sub(1).map_or(0, |previous| ends[previous as usize] as usize);
         &text[offset(at)..offset(at + count)]
     }
 
@@ -87,13 +89,13 @@ impl Pool {
                     start += span.count;
                     continue;
                 }
-                Piece::Blob(_) => self.ends.push(self.text.len()),
+                Piece::Blob(_) => self.ends.push(self.text.len() as u32),
                 Piece::Text(text) => {
                     let base = self.text.len();
                     let lines = memchr::memchr_iter(b'\n', text).count() + 1;
                     make_room(&mut self.ends, lines);
-                    self.ends.extend(memchr::memchr_iter(b'\n', text).map(|at| base + at + 1));
-                    self.ends.extend(text.last().filter(|&&byte| byte != b'\n').map(|_| base + text.len()));
+                    self.ends.extend(memchr::memchr_iter(b'\n', text).map(|at| (base + at + 1) as u32));
+                    self.ends.extend(text.last().filter(|&&byte| byte != b'\n').map(|_| (base + text.len()) as u32));
                     make_room(&mut self.text, text.len());
                     self.text.extend_from_slice(text);
                 }
@@ -112,7 +114,7 @@ impl Pool {
             return;
         }
         let (tidy, mut part) = (self.tidy, core::mem::take(self));
-        while let Some(earlier) = part.shared.take_if(|it| it.text.len() < GROWTH * part.text.len()) {
+        while let Some(earlier) = part.shared.take_if(|it| it.text.len() < GROWTH * part.text.len() && it.copy_weight() < LARGE_PART) {
             part = Arc::unwrap_or_clone(earlier).joined(part);
         }
         *self = Pool { tidy, shared: Some(Arc::new(part)), ..Pool::default() };
@@ -120,7 +122,7 @@ impl Pool {
 
     /// With the lines of the part that follows it.
     fn joined(mut self, later: Pool) -> Pool {
-        let (base, own) = (self.text.len(), later.segments);
+        let (base, own) = (self.text.len() as u32, later.segments);
         self.text.reserve_exact(later.text.len());
         self.text.extend(later.text);
         self.ends.reserve_exact(later.ends.len());
@@ -152,32 +154,44 @@ impl Pool {
     /// A pool of only these lines, each given with its place here.
     pub fn keeping(&self, mut wanted: Vec<(Span<Ref>, u32)>) -> Pool {
         wanted.sort_unstable();
-        let mut pool = Pool::default();
-        let lines = wanted
-            .iter()
-            .map(|(span, _)| span.count as usize)
-            .sum::<usize>()
-            .min(self.first() as usize + self.ends.len());
-        let bytes = wanted.iter().map(|&(span, at)| self.bytes(at, span.count).len()).sum::<usize>();
-        pool.text.reserve_exact(bytes.min(self.size()));
-        pool.ends.reserve_exact(lines);
-        for (span, at) in wanted {
-            let last = pool.segments.last().filter(|(last, _)| last.edit == span.edit);
+        let (mut pool, mut rest) = (Pool::default(), &wanted[..]);
+        while !rest.is_empty() {
+            let (mut count, mut lines, mut bytes) = (0, 0, 0);
+            // An edit's lines stay in one part.
+            for of_one in rest.chunk_by(|a, b| a.0.edit == b.0.edit) {
+                count += of_one.len();
+                lines += of_one.iter().map(|(span, _)| span.count as usize).sum::<usize>();
+                bytes += of_one.iter().map(|&(span, at)| self.bytes(at, span.count).len()).sum::<usize>();
+                if bytes + size_of::<u32>() * lines >= LARGE_PART {
+                    break;
+                }
+            }
+            pool.text.reserve_exact(bytes.min(self.size()));
+            pool.ends.reserve_exact(lines.min(self.first() as usize + self.ends.len()));
+            pool.copy_from(self, rest.split_off(..count).unwrap_or_default());
+            pool.text.shrink_to_fit();
+            pool.share();
+        }
+        pool.tidy = pool.size();
+        pool
+    }
+
+    /// Takes in these lines of another, which ascend and may overlap.
+    fn copy_from(&mut self, other: &Pool, wanted: &[(Span<Ref>, u32)]) {
+        let first = self.first();
+        for &(span, at) in wanted {
+            let last = self.segments.last().filter(|(last, _)| last.edit == span.edit);
             let had = last.map_or(0, |(last, _)| (last.start + last.count).saturating_sub(span.start));
             if had < span.count {
                 let (at, count) = (at + had, span.count - had);
-                pool.note(Span { start: span.start + had, count, ..span }, pool.ends.len() as u32);
-                pool.text.extend_from_slice(self.bytes(at, count));
-                let (part, at) = self.part(at);
+                self.note(Span { start: span.start + had, count, ..span }, first + self.ends.len() as u32);
+                self.text.extend_from_slice(other.bytes(at, count));
+                let (part, at) = other.part(at);
                 let ends = &part.ends[at as usize..][..count as usize];
-                let (old_end, new_end) = (ends[ends.len() - 1], pool.text.len());
-                pool.ends.extend(ends.iter().map(|end| new_end - (old_end - end)));
+                let (old_end, new_end) = (ends[ends.len() - 1], self.text.len() as u32);
+                self.ends.extend(ends.iter().map(|end| new_end - (old_end - end)));
             }
         }
-        pool.text.shrink_to_fit();
-        pool.tidy = pool.text.len();
-        pool.share();
-        pool
     }
 
     /// Whether enough has come since [`Pool::keeping`] to pay for another.
@@ -197,7 +211,7 @@ impl Pool {
 
     pub fn weight(&self) -> usize {
         self.text.capacity()
-            + size_of::<usize>() * self.ends.capacity()
+            + size_of::<u32>() * self.ends.capacity()
             + size_of_val(&self.segments[..])
             + self.shared.as_deref().map_or(0, Pool::weight)
     }
@@ -234,13 +248,13 @@ pub mod as_bytes {
 }
 
 /// As lengths, which take one byte for most lines.
-fn write_ends<S: Serializer>(ends: &[usize], out: S) -> Result<S::Ok, S::Error> {
+fn write_ends<S: Serializer>(ends: &[u32], out: S) -> Result<S::Ok, S::Error> {
     let mut start = 0;
     out.collect_seq(ends.iter().map(|&end| end - core::mem::replace(&mut start, end)))
 }
 
-fn read_ends<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<usize>, D::Error> {
-    let (mut ends, mut end) = (Vec::<usize>::deserialize(input)?, 0usize);
+fn read_ends<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<u32>, D::Error> {
+    let (mut ends, mut end) = (Vec::<u32>::deserialize(input)?, 0u32);
     for length in &mut ends {
         end = end.saturating_add(*length);
         *length = end;

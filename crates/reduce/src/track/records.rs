@@ -40,6 +40,9 @@ pub struct Records {
     added: SharedSet<(u32, Ref)>,
     #[serde(skip)]
     decoded: SharedMap<Ref, Decoded>,
+    /// The [bulk](Record::bulk) of those.
+    #[serde(skip)]
+    bulk: usize,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -101,6 +104,7 @@ impl Records {
             by_op,
             added,
             decoded,
+            bulk: 0,
         }
     }
 
@@ -117,6 +121,7 @@ impl Records {
         if record.header.siblings.start == self.count {
             self.added.insert((prefix(record.id().op), self.count), ());
         }
+        self.bulk += record.bulk();
         self.decoded
             .insert(self.count, Decoded { record: Arc::new(record), archived: false, is_packed: false });
         self.count += 1;
@@ -165,6 +170,7 @@ impl Records {
         }
         let (bytes, archived) = self.encoded(edit, archive)?;
         let (record, is_packed) = (Arc::<Record>::new(take(&bytes)?), matches!(bytes, Cow::Borrowed(_)));
+        self.bulk += record.bulk();
         self.decoded.insert(edit, Decoded { record: record.clone(), archived, is_packed });
         Ok(record)
     }
@@ -260,6 +266,10 @@ impl Records {
         (self.packed, self.fresh, self.stale) = (packed.into(), Vec::new(), 0);
     }
 
+    pub fn bulk(&self) -> usize {
+        self.bulk
+    }
+
     /// How many records are decoded, and how many packed.
     pub fn forms(&self) -> (usize, usize) {
         (self.decoded.len(), self.directory.len())
@@ -311,6 +321,7 @@ impl Records {
         self.added = SharedSet::default();
         let staying = self.decoded.iter().filter(|&(&edit, _)| stay_decoded && keep(edit));
         self.decoded = staying.map(|(&edit, it)| (edit, Decoded { is_packed: true, ..it.clone() })).collect();
+        self.bulk = self.decoded.iter().map(|(_, it)| it.record.bulk()).sum();
         spilled
     }
 
@@ -327,7 +338,7 @@ impl Records {
     pub fn weight(&self) -> usize {
         const DECODED: usize = size_of::<Record>() + 320;
         let directory = size_of_val(&self.directory[..]) + size_of_val(&self.by_op[..]);
-        self.packed.len() + self.fresh.capacity() + directory + self.decoded.len() * DECODED
+        self.packed.len() + self.fresh.capacity() + directory + self.decoded.len() * DECODED + self.bulk
     }
 
     fn packed(&self, edit: Ref) -> Option<(&[u8], bool)> {

@@ -195,7 +195,7 @@ impl BranchAt {
         }));
         let sorted =
             BTreeMap::from_iter(items.into_iter().map(|it| (order(&it), it)).filter(|it| it.0 > start));
-        Ok(Page::of(sorted.into_values().collect(), limit as usize))
+        Ok(Page::of(sorted.into_values(), limit as usize))
     }
 
     /// Whether the branch may have taken a file out of this directory.

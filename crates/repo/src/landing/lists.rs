@@ -9,13 +9,15 @@ use ogv_core::api::{RULE_PATHS, Target};
 use ogv_core::{Code, EditId, Error, FileId, RepoPath, Result, Wanted};
 use tokio::time::Instant;
 
-use crate::rules::{RULES_BYTES, Rules};
+use crate::rules::{ATTRIBUTES_BYTES, RULES_BYTES, Rules};
 use crate::{Landed, Left, Plan, Snapshot};
 
 /// How long a client goes by the rules that it has read, unless an insertion turns out to be stale.
 const KNOWN: Duration = Duration::from_secs(60);
 /// The same for one that is signed for another to send.
 const FRESH: Duration = Duration::from_secs(2);
+/// Nearly all files of rules have fewer.
+const FIRST_LINES: u32 = 1024;
 
 impl Plan {
     /// An undo or a bot puts lines back where they were, and has to hear if that has changed.
@@ -113,15 +115,31 @@ impl Snapshot {
 
     #[ogv_core::boxed]
     pub async fn read_rules(&self) -> Result<(Rules, Vec<Left>)> {
-        let start = Wanted { lines: Some(0..RULES_BYTES as u32 + 1), ..Wanted::default() };
-        let reads = RULE_PATHS.map(|path| (Target::Path(path.into()), start.clone()));
-        let text = |read: Result<ogv_core::FileView>| match read {
-            Ok(view) => Ok(view.lines.text),
-            Err(Error { code: Code::NotFound | Code::Invalid | Code::TooLarge, .. }) => Ok(Bytes::new()),
-            Err(error) => Err(error),
-        };
-        let texts = self.read_each(reads.into()).await?.into_iter().map(text).collect::<Result<Vec<_>>>()?;
+        let reads = RULE_PATHS.map(|path| (Target::Path(path.into()), lines(0..FIRST_LINES)));
+        let mut texts = Vec::new();
+        for (read, most) in self.read_each(reads.into()).await?.into_iter().zip([ATTRIBUTES_BYTES, RULES_BYTES]) {
+            texts.push(match read {
+                Ok(view) if view.total_lines <= FIRST_LINES => view.lines.text,
+                Ok(view) => self.start_of(view.file, most).await?,
+                Err(Error { code: Code::NotFound | Code::Invalid | Code::TooLarge, .. }) => Bytes::new(),
+                Err(error) => return Err(error),
+            });
+        }
         Ok(Rules::of(&texts[0], &texts[1]))
+    }
+
+    /// A file's first lines, until they have more than so many `bytes`. A node reads these for each draft.
+    async fn start_of(&self, file: FileId, bytes: usize) -> Result<Bytes> {
+        let (exact, mut text, mut next) = (self.snapshot().await?, Vec::new(), 0..FIRST_LINES);
+        loop {
+            let view = exact.read(Target::File(file), lines(next.clone())).await?;
+            text.extend_from_slice(&view.lines.text);
+            if text.len() > bytes || next.end >= view.total_lines {
+                return Ok(text.into());
+            }
+            let enough = (bytes - text.len()) * next.end as usize / text.len().max(1);
+            next = next.end..next.end + next.end.min(enough as u32 + 1);
+        }
     }
 
     /// Tells whoever has changed the rules of each line that has no effect. Nobody else would notice.
@@ -135,6 +153,10 @@ impl Snapshot {
         }
         self.tell_of_generated(landed);
     }
+}
+
+fn lines(range: std::ops::Range<u32>) -> Wanted {
+    Wanted { lines: Some(range), ..Wanted::default() }
 }
 
 /// The files that a plan only adds to, and not by an entry.

@@ -14,6 +14,8 @@ use crate::storage::{Key, Space, decode, keys};
 
 /// A look-up decompresses one page.
 const RECORDS_PER_PAGE: usize = 64;
+/// A longer record has a page to itself.
+const LONG_RECORD: usize = 64 << 10;
 
 /// Keys are hashes, so half of one tells it from all others.
 type ShortKey = [u8; 16];
@@ -26,7 +28,8 @@ impl Chains {
     /// Logs records, and gives the rows that lead to them.
     pub(super) fn write_pages(&self, id: TrackId, records: &[(OpId, Vec<u8>)]) -> Vec<Key<'static>> {
         let mut rows = Vec::with_capacity(records.len());
-        for some in records.chunks(RECORDS_PER_PAGE) {
+        let pages = records.chunk_by(|a, b| a.1.len().max(b.1.len()) <= LONG_RECORD);
+        for some in pages.flat_map(|short| short.chunks(RECORDS_PER_PAGE)) {
             let page = Vec::from_iter(some.iter().map(|(key, record)| (short(key), &record[..])));
             let offset = self
                 .storage

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use ogv_core::{Result, codec, fail};
 use serde::{Deserialize, Serialize};
 
-use super::{Chain, Chains, Link, TrackId};
+use super::{Chain, Chains, Link, Reduced, TrackId};
 use crate::storage::{Key, Owner, Slot, decode};
 use crate::timeline::{Snapshot, Tick};
 
@@ -22,6 +22,9 @@ const MANY_PATCHES: u32 = 1024;
 const IMAGE_WAIT: u32 = 2;
 /// One is kept for good once the patches since the last of those take this many times its size.
 const PATCH_BYTES_PER_KEPT_BYTE: usize = 12;
+/// A track that has taken so much bulk, and this part of its weight, is saved at once and for good. So no replay takes more.
+pub(super) const MOST_BULK: usize = 32 << 20;
+const BULK_SHARE: usize = 3;
 
 /// The state of a track after the link at `through`, which has `tick`.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -74,6 +77,8 @@ pub struct Progress {
     pub head: u64,
     pub patches: u32,
     bytes: usize,
+    /// What those [weigh](ogv_reduce::weight_of), if a track has taken them.
+    pub(super) bulk: usize,
     lowest: u64,
     /// The size of that checkpoint, or else of the first patch.
     pub(super) head_bytes: usize,
@@ -82,12 +87,12 @@ pub struct Progress {
 impl Progress {
     pub(super) fn from(id: TrackId, head: &Head, head_bytes: usize) -> Self {
         let (through, tick) = (head.through, head.tick);
-        Self { id, through, tick, head: head.offset, patches: 0, bytes: 0, lowest: u64::MAX, head_bytes }
+        Self { id, through, tick, head: head.offset, patches: 0, bytes: 0, bulk: 0, lowest: u64::MAX, head_bytes }
     }
 
     pub(super) fn pass(&mut self, link: &Link) {
-        self.head_bytes += if link.previous == 0 { link.body.len() } else { 0 };
-        (self.patches, self.bytes) = (self.patches + 1, self.bytes + link.body.len());
+        self.head_bytes += if link.previous == 0 { link.size } else { 0 };
+        (self.patches, self.bytes) = (self.patches + 1, self.bytes + link.size);
         (self.through, self.tick, self.lowest) =
             (link.offset, link.pack.tick, self.lowest.min(link.pack.height));
     }
@@ -207,6 +212,11 @@ impl Chains {
         progress.patches >= self.checkpoint_patches && progress.bytes / ratio >= progress.head_bytes
     }
 
+    /// Whether a track must be saved before it takes more, as that alone puts its old edits out of memory.
+    pub fn is_overdue(&self, Reduced { track, progress }: &Reduced) -> bool {
+        progress.bulk > MOST_BULK && progress.bulk > track.weight() / BULK_SHARE
+    }
+
     pub fn image_is_due(&self, progress: &Progress) -> bool {
         let (patches, bytes) = (progress.patches / IMAGE_WAIT, progress.bytes / IMAGE_WAIT as usize);
         self.checkpoint_is_due(&Progress { patches, bytes, ..*progress })
@@ -231,7 +241,7 @@ impl Chains {
         let replaced = self.slots_in_use(id, chain, is_track)?;
         let (kind, mut unkept) = (usize::from(is_track), last.unkept);
         unkept[kind] += progress.bytes;
-        let is_kept = unkept[kind] >= PATCH_BYTES_PER_KEPT_BYTE * state.len();
+        let is_kept = unkept[kind] >= PATCH_BYTES_PER_KEPT_BYTE * state.len() || progress.bulk > MOST_BULK;
         let slot = (!is_kept).then(|| self.storage.stash.put(owner(id, through, is_track), &state)).flatten();
         let stored = slot.map(State::Stashed).unwrap_or_else(|| {
             unkept[..=kind].fill(0);

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use ogv_core::{Edit, Patch, Result, codec};
-use ogv_reduce::Outset;
+use ogv_reduce::{Outset, bulk_of};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -29,6 +29,8 @@ pub struct Incoming {
     pub head: Patch,
     /// Those as they travel to a view.
     sent: Bytes,
+    /// Their [bulk](bulk_of).
+    bulk: usize,
     /// The same, if this node has decoded them.
     #[serde(skip)]
     edits: Option<Vec<(u32, Edit)>>,
@@ -47,8 +49,9 @@ impl Incoming {
         let note =
             |plain: &[u8], frame: &[u8]| Outset::for_frame(&patch, plain, frame).map(|it| codec::encode(&it));
         let sent = if patch.edits.is_empty() { NO_EDITS } else { with_note(patch.encode_edits(), note) };
+        let bulk = bulk_of(&patch);
         let edits = Some(std::mem::take(&mut patch.edits)).filter(|_| expanded_size(&sent) <= DECODED_BYTES);
-        Box::new(Self { head: patch, sent, edits, compressed: None, attempted_at: None })
+        Box::new(Self { head: patch, sent, bulk, edits, compressed: None, attempted_at: None })
     }
 
     /// The same in less memory.
@@ -58,8 +61,13 @@ impl Incoming {
     }
 
     /// The size of its edits, encoded but not compressed.
-    pub fn size(&self) -> u64 {
+    fn size(&self) -> u64 {
         expanded_size(&self.sent)
+    }
+
+    /// About the most that it adds to a track.
+    pub fn reduced_size(&self) -> u64 {
+        self.size().max(self.bulk as u64)
     }
 
     /// Roughly the memory that it takes.

@@ -119,7 +119,17 @@ pub struct Link {
     pub offset: u64,
     pub previous: u64,
     pub pack: Applied,
+    /// Empty if it has been [let go](Link::without_body).
     pub(super) body: Bytes,
+    /// The length of that.
+    pub(super) size: usize,
+}
+
+impl Link {
+    /// Whoever decodes it reads it again.
+    pub(super) fn without_body(self) -> Self {
+        Self { body: Bytes::new(), ..self }
+    }
 }
 
 pub(super) fn link_head(storage: &Storage, previous: u64, pack: Applied) -> Vec<u8> {
@@ -131,7 +141,7 @@ pub(super) fn read_link(storage: &Storage, id: TrackId, offset: u64) -> Result<L
     let record = storage.logs.read(id.space(), offset)?;
     let ((previous, position, tick, below), body) = take::<LinkHead>(&record)?;
     let pack = Applied { height: tick - below, position: storage.position(position)?, tick };
-    Ok(Link { offset, previous, pack, body: record.slice_ref(body) })
+    Ok(Link { offset, previous, pack, size: body.len(), body: record.slice_ref(body) })
 }
 
 pub(super) fn append_parked(out: Vec<u8>, offset: u64) -> Vec<u8> {
@@ -210,9 +220,16 @@ impl<'a> Decoder<'a> {
     }
 
     /// A patch's record, and what follows that.
-    fn body(&self, bytes: &Bytes) -> Result<(Body, Bytes)> {
+    fn body(&self, link: &Link) -> Result<(Body, Bytes)> {
+        match link.body.is_empty() {
+            true => self.follow(&read_link(self.storage, self.id, link.offset)?.body),
+            false => self.follow(&link.body),
+        }
+    }
+
+    fn follow(&self, bytes: &Bytes) -> Result<(Body, Bytes)> {
         match take(bytes)? {
-            (Body::Parked(offset), _) => self.body(&self.storage.logs.read_long(self.id.space(), offset)?),
+            (Body::Parked(offset), _) => self.follow(&self.storage.logs.read_long(self.id.space(), offset)?),
             (body, edits) => Ok((body, bytes.slice_ref(edits))),
         }
     }
@@ -241,7 +258,7 @@ impl<'a> Decoder<'a> {
 
     /// The link's operation, if that has edits in it or lists some.
     pub fn editor(&mut self, link: &Link) -> Result<Option<OpId>> {
-        match self.body(&link.body)?.0 {
+        match self.body(link)?.0 {
             Body::Step { .. }
             | Body::Patch { role: ShortRole::Other(Role::Step(..) | Role::Hold(_)), .. } => Ok(None),
             _ => self.op(link).map(Some),
@@ -249,7 +266,7 @@ impl<'a> Decoder<'a> {
     }
 
     fn op(&mut self, link: &Link) -> Result<OpId> {
-        match self.body(&link.body)?.0 {
+        match self.body(link)?.0 {
             Body::Patch { op, role, .. } => self.learn(link, op, &role),
             Body::Step { claim, .. } => self.resolve(link, claim),
             Body::Parked(_) => unreachable!("parked ones are followed"),
@@ -271,7 +288,7 @@ impl<'a> Decoder<'a> {
 
     /// The patch without its edits, and those as they are logged.
     pub fn head(&mut self, link: &Link) -> Result<(Patch, Bytes)> {
-        let (body, edits) = self.body(&link.body)?;
+        let (body, edits) = self.body(link)?;
         let Body::Patch { op, author, vouched, stamp, format, role, parents } = body else {
             let Body::Step { claim, step, of, indexes } = body else {
                 unreachable!("parked ones are followed")

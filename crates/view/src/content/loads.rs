@@ -1,5 +1,8 @@
 //! Bounds the memory that looks at large files take together, as such a file may not stay in the cache.
 
+use std::cell::Cell;
+use std::marker::PhantomData;
+
 use parking_lot::{Condvar, Mutex};
 
 use crate::files::File;
@@ -10,7 +13,7 @@ const LARGE_BYTES: u64 = 4 << 20;
 const OVERHEAD: u64 = 4;
 
 pub fn is_large(file: &File) -> bool {
-    is_much(file.logged_bytes.into())
+    is_much(file.logged_bytes)
 }
 
 pub fn is_much(bytes: u64) -> bool {
@@ -25,7 +28,10 @@ pub struct Loads {
     freed: Condvar,
 }
 
-pub struct Load<'a>(&'a Loads, u64);
+/// It stays on its thread.
+pub struct Load<'a>(&'a Loads, u64, PhantomData<*const ()>);
+
+thread_local!(static HAS_LOAD: Cell<bool> = const { Cell::new(false) });
 
 impl Loads {
     pub fn new(room: u64) -> Self {
@@ -33,18 +39,20 @@ impl Loads {
         Self { room, queue, used, freed }
     }
 
-    /// Waits for room, if so many `bytes` of a file need any. One that needs more than all of it goes alone.
+    /// Waits for room, if so many `bytes` of a file need any. One that needs more than all of it goes alone. A thread
+    /// that has room already gets no more, as it would wait for itself.
     pub fn begin(&self, bytes: u64) -> Option<Load<'_>> {
-        let bytes = is_much(bytes).then(|| self.room.min(OVERHEAD * bytes))?;
+        let bytes = (is_much(bytes) && !HAS_LOAD.replace(true)).then(|| self.room.min(OVERHEAD * bytes))?;
         let (_next, mut used) = (self.queue.lock(), self.used.lock());
         self.freed.wait_while(&mut used, |used| *used + bytes > self.room);
         *used += bytes;
-        Some(Load(self, bytes))
+        Some(Load(self, bytes, PhantomData))
     }
 }
 
 impl Drop for Load<'_> {
     fn drop(&mut self) {
+        HAS_LOAD.set(false);
         *self.0.used.lock() -= self.1;
         self.0.freed.notify_one();
     }

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use ogv_core::api::{Listed, Page};
-use ogv_core::{RepoPath, Result};
+use ogv_core::{RepoPath, Result, limits};
 
 use super::Namespace;
 use super::paths::prefix_of;
@@ -45,8 +45,10 @@ impl Namespace {
                 Vec::new()
             }
         };
-        let mut is_done = false;
-        while !is_done && items.len() <= limit {
+        let (mut is_done, mut bytes) = (false, 0);
+        // One item past a full page shows that there are more.
+        let is_full = |count: usize, bytes: usize| count > limit || bytes > limits::PAGE_BYTES + limits::PATH_BYTES;
+        while !is_done && !is_full(items.len(), bytes) {
             let (first, mut passed) = (next.clone(), 0);
             let stopped = self.paths.scan(&prefix, &first, |path, claimants| {
                 if path < &next[..] {
@@ -60,8 +62,9 @@ impl Namespace {
                         }
                         None => items.push(file(path, found)),
                     }
+                    bytes += items.last().map_or(0, |last| last.path.0.len());
                 }
-                Ok(if items.len() > limit || passed > PATHS_PER_SEEK {
+                Ok(if is_full(items.len(), bytes) || passed > PATHS_PER_SEEK {
                     ControlFlow::Break(())
                 } else {
                     ControlFlow::Continue(())

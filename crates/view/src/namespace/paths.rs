@@ -1,23 +1,26 @@
 //! Every path that each file has ever claimed, and so which files may have a rival.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
 use ogv_core::api::RULE_PATHS;
 use ogv_core::{RepoPath, Result};
 use parking_lot::RwLock;
-use quick_cache::sync::Cache;
-use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use super::clashes::{ClashIx, Clashes};
 use super::sites::Sites;
 use super::sole::SoleClaimants;
 use crate::storage::keys::path_and_file;
 use crate::storage::{FileIx, Key, Rows};
 use crate::timeline::Tick;
+use crate::weighed::{Weighed, weighed};
 
-const CACHED_DIRECTORIES: usize = 1 << 14;
+const CACHED_BYTES: u64 = 4 << 20;
+/// Nearly every directory has no more bytes and parts than these.
+const ROW_BYTES: usize = 256;
+const ROW_DEPTH: usize = 16;
 /// Most directories have fewer files.
 const FEW_PATHS: usize = 60;
 
@@ -30,36 +33,17 @@ pub struct Paths {
     rows: Rows,
     serials: AtomicU32,
     has_rules: AtomicBool,
-    /// Some of the directories that have a row.
-    directories: Cache<RepoPath, ()>,
+    /// Some of the paths that a file has been beneath.
+    directories: Weighed<RepoPath, ()>,
     sole: SoleClaimants,
     clashes: RwLock<Clashes>,
     sites: RwLock<Sites>,
 }
 
-/// The paths that two files have claimed, or that one has claimed and another has had as a directory, or at which a new
-/// file has been held. Only the files at or beneath those can have a rival, at any cut.
-#[derive(Default)]
-struct Clashes {
-    paths: BTreeMap<RepoPath, Clash>,
-    by_file: FxHashMap<FileIx, BTreeSet<RepoPath>>,
-}
-
-struct Clash {
-    files: Vec<FileIx>,
-    /// The name of none of those has changed after this tick.
-    stirred: Tick,
-}
-
-impl Clashes {
-    /// Says whether that is new.
-    fn add(&mut self, path: &RepoPath, ix: FileIx, stirred: Tick) -> bool {
-        let is_new = self.by_file.entry(ix).or_default().insert(path.clone());
-        if is_new {
-            self.paths.entry(path.clone()).or_insert(Clash { files: Vec::new(), stirred }).files.push(ix);
-        }
-        is_new
-    }
+/// Whether a directory has a row. A path may be beneath 255 others, whose rows would take 500 KB. So a deep or long one is
+/// told by the paths beneath it, which takes a seek in every run of the table.
+fn has_row(directory: &RepoPath) -> bool {
+    directory.0.len() <= ROW_BYTES && directory.directories().count() < ROW_DEPTH
 }
 
 /// What every path beneath `directory` starts with.
@@ -70,12 +54,8 @@ pub fn prefix_of(directory: &RepoPath) -> Vec<u8> {
 impl Paths {
     /// `serials` and `tick` are those of the last commit.
     pub fn load(rows: Rows, serials: u32, tick: Tick) -> Result<Paths> {
-        let mut clashes = Clashes::default();
-        rows.each(&Key::Clash(&RepoPath::default(), 0).kind(), |key, ()| {
-            let (path, ix) = path_and_file(key);
-            clashes.add(&RepoPath::new(path), ix, tick);
-        })?;
-        let (directories, sole) = (Cache::new(CACHED_DIRECTORIES), SoleClaimants::new());
+        let clashes = Clashes::load(&rows, tick)?;
+        let (directories, sole) = (weighed(CACHED_BYTES, |path: &RepoPath, ()| path.0.len()), SoleClaimants::new());
         let (clashes, sites, mut notes) = (RwLock::new(clashes), RwLock::default(), Vec::new());
         rows.each(&Key::Note(&RepoPath::default(), 0).kind(), |key, ()| {
             let (path, ix) = path_and_file(key);
@@ -129,39 +109,44 @@ impl Paths {
         if is_taken && let Some(serial) = self.serial(path, ix)? {
             return Ok(serial);
         }
+        let mut clashing = Vec::from_iter((is_taken || self.is_directory(path)?).then(|| path.clone()));
+        for directory in Vec::from_iter(path.directories()).into_iter().rev() {
+            let has_row = has_row(&directory);
+            if self.directories.get(&directory).is_some() || has_row && self.is_directory(&directory)? {
+                break;
+            } else if has_row {
+                self.rows.put(Key::Directory(&directory.0), &());
+            }
+            clashing.extend(self.is_claimed(&directory)?.then_some(directory));
+        }
         let serial = self.serials.fetch_add(1, Relaxed);
         self.rows.put(Key::Path(&path.0, ix), &serial);
         self.sole.set(path, (!is_taken).then_some((ix, serial)));
         self.sites.write().add_file(ix, path);
-        let mut clashing = Vec::from_iter((is_taken || self.is_directory(path)?).then(|| path.clone()));
-        for directory in Vec::from_iter(path.directories()).into_iter().rev() {
-            if self.is_directory(&directory)? {
-                break;
-            }
-            self.rows.put(Key::Directory(&directory.0), &());
-            clashing.extend(self.is_claimed(&directory)?.then_some(directory));
-        }
         clashing.iter().try_for_each(|path| self.contest(path))?;
+        if let Some(parent) = path.directories().last().filter(|it| !has_row(it)) {
+            self.directories.insert(RepoPath::new(&parent.0), ());
+        }
         let clashes = self.clashes.read();
-        let around = Vec::from_iter(
-            path.directories().chain([path.clone()]).filter(|it| clashes.paths.contains_key(it)),
-        );
+        let around = Vec::from_iter(path.directories().chain([path.clone()]).filter_map(|it| clashes.at(&it)));
         drop(clashes);
-        around.iter().for_each(|path| self.add_clash(path, ix));
+        around.into_iter().for_each(|clash| self.add_clash(clash, ix));
         Ok(serial)
     }
 
     /// Notes that the files at or beneath `path` may have rivals.
     pub fn contest(&self, path: &RepoPath) -> Result<()> {
-        if !self.clashes.read().paths.contains_key(path) {
-            self.within(path, usize::MAX)?.into_iter().flatten().for_each(|ix| self.add_clash(path, ix));
+        if self.clashes.read().at(path).is_none() {
+            let (files, clash) = (self.within(path, usize::MAX)?, self.clashes.write().begin(path, 0));
+            self.rows.put(Key::Clash(clash), path);
+            files.into_iter().flatten().for_each(|ix| self.add_clash(clash, ix));
         }
         Ok(())
     }
 
-    fn add_clash(&self, path: &RepoPath, ix: FileIx) {
-        if self.clashes.write().add(path, ix, 0) {
-            self.rows.put(Key::Clash(path, ix), &());
+    fn add_clash(&self, clash: ClashIx, ix: FileIx) {
+        if self.clashes.write().add(clash, ix) {
+            self.rows.put(Key::Clashing(clash, ix), &(clash, ix));
         }
     }
 
@@ -176,7 +161,10 @@ impl Paths {
         if self.directories.get(path).is_some() {
             return Ok(true);
         }
-        let found = self.rows.get::<()>(Key::Directory(&path.0))?;
+        let found = match has_row(path) {
+            true => self.rows.get::<()>(Key::Directory(&path.0))?,
+            false => self.scan(&prefix_of(path), &[], |_, _| Ok(ControlFlow::Break(())))?,
+        };
         Ok(found.inspect(|()| self.directories.insert(RepoPath::new(&path.0), ())).is_some())
     }
 
@@ -252,55 +240,30 @@ impl Paths {
 
     /// If not, only a note can be its rival.
     pub fn may_contend(&self, ix: FileIx) -> bool {
-        self.clashes.read().by_file.contains_key(&ix)
+        self.clashes.read().has(ix)
     }
 
     /// The files that have ever claimed a path which clashes with one that any of `files` has.
     pub fn clashing_with(&self, files: impl Iterator<Item = FileIx>) -> BTreeSet<FileIx> {
-        let clashes = self.clashes.read();
-        let paths = BTreeSet::from_iter(files.filter_map(|ix| clashes.by_file.get(&ix)).flatten());
-        paths.into_iter().flat_map(|path| &clashes.paths[path].files).copied().collect()
+        self.clashes.read().around(files)
     }
 
     /// Notes that these files have new names by `tick`, and gives all whose rivals that may change, with repeats.
     pub fn stir(&self, renamed: Vec<FileIx>, tick: Tick) -> Vec<FileIx> {
-        let behind = self.sites.write().stir(&renamed, tick);
-        let (Clashes { paths, by_file }, mut stirred) = (&mut *self.clashes.write(), behind.clone());
-        for path in renamed.iter().chain(&behind).filter_map(|ix| by_file.get(ix)).flatten() {
-            let clash = paths.get_mut(path).expect("both maps have the same pairs");
-            if std::mem::replace(&mut clash.stirred, tick) != tick {
-                stirred.extend(&clash.files);
-            }
-        }
+        let mut stirred = self.sites.write().stir(&renamed, tick);
+        stirred.extend(self.clashes.write().stir(renamed.iter().chain(&stirred).copied(), tick));
         stirred
     }
 
     /// A tick after which no rival of the file has changed.
     pub fn stirred(&self, ix: FileIx) -> Tick {
         let by_notes = self.sites().stirred(ix);
-        let clashes = self.clashes.read();
-        clashes
-            .by_file
-            .get(&ix)
-            .into_iter()
-            .flatten()
-            .map(|path| clashes.paths[path].stirred)
-            .chain(by_notes)
-            .max()
-            .unwrap_or(0)
+        self.clashes.read().stirred(ix).max(by_notes).unwrap_or(0)
     }
 
     /// The files whose rivals may have changed after `tick`, with repeats.
     pub fn stirred_after(&self, tick: Tick) -> Vec<FileIx> {
         let by_notes = self.sites().stirred_after(tick);
-        let clashes = self.clashes.read();
-        clashes
-            .paths
-            .values()
-            .filter(|clash| clash.stirred > tick)
-            .flat_map(|clash| &clash.files)
-            .copied()
-            .chain(by_notes)
-            .collect()
+        self.clashes.read().stirred_after(tick).chain(by_notes).collect()
     }
 }

@@ -28,12 +28,14 @@ pub enum Key<'a> {
     Branch(BranchKey),
     /// That a branch has had no open work from this tick on, at least for a time.
     ClosedBranch(u64, BranchKey),
-    /// That a file has claimed a path which clashes with this one.
-    Clash(&'a RepoPath, FileIx),
+    /// A path that files may have rivals for, by its number.
+    Clash(u32),
+    /// That a file has claimed a path which clashes with that one.
+    Clashing(u32, FileIx),
     /// When a file was last contested, and whether it has open conflicts.
     Contested(FileIx),
     Dictionary(u32),
-    /// That some file has claimed a path beneath this.
+    /// That some file has claimed a path beneath this, unless this is deep or long.
     Directory(&'a [u8]),
     /// The catalog's tags and levels, in the order applied.
     Event(u64),
@@ -112,7 +114,8 @@ impl Key<'_> {
             Key::Work(branch, op) => join(&[b"W", &op.0[..SET_ID], &branch]),
             Key::Author(number) => join(&[b"a", &number.to_be_bytes()]),
             Key::Bases(stream, page) => join(&[b"b", &stream.0.to_be_bytes(), &page.to_be_bytes()]),
-            Key::Clash(path, ix) => join(&[b"c", &path.0, &[0], &ix.to_be_bytes()]),
+            Key::Clash(number) => join(&[b"c", &number.to_be_bytes()]),
+            Key::Clashing(number, ix) => join(&[b"K", &number.to_be_bytes(), &ix.to_be_bytes()]),
             Key::Contested(ix) => join(&[b"C", &ix.to_be_bytes()]),
             Key::Dictionary(number) => join(&[b"D", &number.to_be_bytes()]),
             Key::Directory(path) => join(&[b"d", path, &[0]]),
@@ -171,7 +174,7 @@ pub fn filtered(key: &[u8]) -> Option<&[u8]> {
     }
 }
 
-/// The file that the key of a `Clash`, `Contested`, `Leaves` or `Path` row ends in, and the path before that if any.
+/// The file that the key of a `Contested`, `Leaves`, `Note` or `Path` row ends in, and the path before that if any.
 pub fn path_and_file(key: &[u8]) -> (&[u8], FileIx) {
     let (start, ix) = key.split_last_chunk().expect("such a key ends in a file");
     (start.get(1..start.len() - 1).unwrap_or_default(), FileIx::from_be_bytes(*ix))

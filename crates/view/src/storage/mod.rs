@@ -32,6 +32,8 @@ use table::Table;
 const BUFFER_BYTES: usize = 16 << 20;
 /// A view that cannot write goes on in memory, until its logs take half as much as its caches may, or this.
 const MOST_UNWRITTEN: usize = 256 << 20;
+/// What about 400,000 rows of the usual size take. Those that are not committed may take half as much as the caches, or this.
+const COMMIT_BYTES: usize = 64 << 20;
 /// Checkpoints that have been replaced may take this part of that much disk. At the peak that is those of several minutes.
 const RETIRED_SHARE: u64 = 16;
 
@@ -44,6 +46,8 @@ pub struct Storage {
     pub authors: Numbers<OpId>,
     pub streams: Numbers<StreamId>,
     most_unwritten: usize,
+    /// In bytes.
+    most_rows: usize,
     /// Set once what is in memory may differ from what a commit would save.
     is_broken: AtomicBool,
 }
@@ -85,6 +89,7 @@ impl Storage {
             authors: Numbers::load(&rows, Key::Author)?,
             streams: Numbers::load(&rows, Key::Stream)?,
             most_unwritten: (cache_bytes as usize / 2).clamp(BUFFER_BYTES, MOST_UNWRITTEN),
+            most_rows: (cache_bytes as usize / 2).max(COMMIT_BYTES),
             is_broken: AtomicBool::new(false),
             stash: Stash::open(stash.clone(), &rows, sectors, cache_bytes / RETIRED_SHARE)?,
             // The caches are empty, so the kernel has their memory.
@@ -174,8 +179,18 @@ impl Storage {
         move || table.strong_count() > 0
     }
 
-    pub fn rows_in_memory(&self) -> usize {
-        self.rows.0.rows_in_memory()
+    pub fn row_bytes(&self) -> usize {
+        self.rows.0.bytes_in_memory()
+    }
+
+    /// Whether its rows should be committed before their time.
+    pub fn has_many_rows(&self) -> bool {
+        self.row_bytes() > COMMIT_BYTES.min(self.most_rows / 2)
+    }
+
+    /// Whether it should get no more until they have been.
+    pub fn is_full(&self) -> bool {
+        self.row_bytes() > self.most_rows
     }
 
     pub fn table_bytes(&self) -> u64 {

@@ -18,6 +18,7 @@ use crate::ingest::claims::Claims;
 use crate::ingest::packer::Packer;
 use crate::ingest::parents::{Finder, Parents};
 use crate::ingest::rights::Rights;
+use crate::ingest::room::Room;
 use crate::ingest::staleness::{Checker, Finding};
 use crate::query::Query;
 use crate::scheduler::Scheduler;
@@ -27,6 +28,7 @@ use crate::vitals::Vitals;
 pub struct Admission {
     pub(super) finder: Finder,
     pub(super) rights: Rights,
+    pub(super) room: Room,
     pub(super) checker: Checker,
     pub(super) packer: Arc<Packer>,
     pub(super) query: Arc<Query>,

@@ -19,6 +19,8 @@ use super::{KeyBytes, Value, filter};
 const KEYS_PER_LOCK: usize = 1024;
 /// With 50,000 hashed rows, one look in eleven for an absent key takes the lock.
 const MARK_WORDS: usize = 1 << 13;
+/// What a row takes besides its key and its value.
+const ROW_BYTES: usize = 64;
 
 #[derive(Default)]
 pub struct Layer {
@@ -94,6 +96,12 @@ impl Rows {
 impl Layer {
     pub fn len(&self) -> usize {
         self.rows.read().slots.len()
+    }
+
+    /// About the memory that it takes once it is sorted, which copies the keys.
+    pub fn weight(&self) -> usize {
+        let rows = self.rows.read();
+        2 * rows.bytes.len() + ROW_BYTES * rows.slots.len()
     }
 
     /// For a key that is never [put](Layer::put). `None` deletes the row.

@@ -49,7 +49,8 @@ pub async fn branches(
 ) -> Answer<Page<ListedBranch>> {
     let filter = BranchFilter { prefix: prefix.unwrap_or_default(), author, ..BranchFilter::default() };
     let (exact, after) = (client.snapshot().await?, paging.cursor(|it| Some(it.into()))?);
-    let (items, more) = paging.take(exact.branches(filter, after).map_ok(|it| -> ListedBranch { as_schema(it) })).await?;
+    let (items, more) =
+        paging.take(exact.branches(filter, after).map_ok(|it| -> ListedBranch { as_schema(it) })).await?;
     let next = items.last().filter(|_| more).map(|last| last.name.clone());
     Ok(Json(Page { items, next, token: exact.token().to_string() }))
 }

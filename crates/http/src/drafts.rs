@@ -320,7 +320,8 @@ impl Wish {
                 Step::Write(text) | Step::Splice(_, text) => Some(text),
                 _ => None,
             });
-            client.count_for_good(written.chain([&view.lines.text]).map(|text| weight_of_lines(text)).sum())?;
+            client
+                .count_for_good(written.chain([&view.lines.text]).map(|text| weight_of_lines(text)).sum())?;
             changes.extend(steps.into_iter().map(|step| Change::To(view.clone(), step)));
         }
         for NewFile { path, text, mode } in create {

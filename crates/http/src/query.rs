@@ -13,8 +13,8 @@ use futures::{Stream, TryStreamExt};
 use ogv_client::Client;
 use ogv_core::api::Target;
 use ogv_core::{Code, FileId, RepoPath, Result, Token, Wanted, limits};
-use serde::{Deserialize, Serialize};
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 use utoipa::openapi::{OpenApi, RefOr};
 

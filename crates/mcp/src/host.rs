@@ -41,7 +41,9 @@ pub async fn pass_on(
         let is_large = ogv_core::json_values(&line) > MOST_VALUES;
         let cause = match is_large {
             true => Some(format!("it has more than {MOST_VALUES} values; make it in parts")),
-            false => serde_json::from_slice::<Value>(&line).err().map(|cause| format!("{cause}; a string may end within an emoji")),
+            false => serde_json::from_slice::<Value>(&line)
+                .err()
+                .map(|cause| format!("{cause}; a string may end within an emoji")),
         };
         if let Some(cause) = cause
             && let Ok(Request { id, .. }) = serde_json::from_slice(&line)

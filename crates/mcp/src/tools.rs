@@ -297,8 +297,7 @@ impl ServerHandler for Agent {
             return Err(ErrorData::new(ErrorCode::METHOD_NOT_FOUND, request.method, None));
         }
         let cause = request.params.as_ref().and_then(|it| it["cause"].as_str()).unwrap_or_default();
-        let message =
-            format!("the call did nothing, as it cannot be read: {cause}");
+        let message = format!("the call did nothing, as it cannot be read: {cause}");
         Err(ErrorData::parse_error(message, None))
     }
 }

@@ -37,7 +37,8 @@ impl Rules {
     pub fn of(attributes: &[u8], text: &[u8]) -> (Self, Vec<Left>) {
         let mut start = attributes;
         if start.len() > ATTRIBUTES_BYTES {
-            start = &start[..start[..ATTRIBUTES_BYTES].iter().rposition(|&byte| byte == b'\n').map_or(0, |at| at + 1)];
+            start = &start
+                [..start[..ATTRIBUTES_BYTES].iter().rposition(|&byte| byte == b'\n').map_or(0, |at| at + 1)];
         }
         let gits = rules_of_attributes(&RepoPath::default(), start).join("\n");
         let ((Self(first), _), (Self(rest), mut faults)) = (Self::parse(gits.as_bytes()), Self::parse(text));

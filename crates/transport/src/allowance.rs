@@ -73,14 +73,20 @@ impl Allowance {
     /// Counts a list that has come. Keys and tags are gathered whole, and other lists are gone through page by page.
     pub fn count_list(&self, reply: &Reply) -> Result<()> {
         match reply {
-            Reply::Grants(_) | Reply::Tags(_) | Reply::Answer(Answer::Keys(_)) => self.keep(2 * codec::size(reply)),
+            Reply::Grants(_) | Reply::Tags(_) | Reply::Answer(Answer::Keys(_)) => {
+                self.keep(2 * codec::size(reply))
+            }
             Reply::List(_)
             | Reply::Changed(_)
             | Reply::Conflicts(_)
             | Reply::History(_)
             | Reply::Scan { .. }
             | Reply::Answer(
-                Answer::Log(_) | Answer::FileLog(_) | Answer::Changes(_) | Answer::Conflicts(_) | Answer::Branches(_),
+                Answer::Log(_)
+                | Answer::FileLog(_)
+                | Answer::Changes(_)
+                | Answer::Conflicts(_)
+                | Answer::Branches(_),
             ) => {
                 let (size, mut lasting) = (codec::size(reply), self.lasting.lock());
                 if size > lasting.largest_page.max(FREE_BYTES / PAGE_COPIES) {

@@ -64,7 +64,9 @@ impl View {
                 let leaves = matches!(edit, Edit::Name { change: Some(_), .. })
                     && edit.terms().manner != Manner::Waits;
                 leaving.extend((leaves && !staying.contains(&file)).then_some(file));
-                all.entry((file, place)).or_default().push((index, edit.without_text()));
+                all.entry((file, place))
+                    .or_insert_with(|| Vec::with_capacity(1))
+                    .push((index, edit.without_text()));
             }
         }
         let mut writers = BTreeMap::<FileId, [usize; 2]>::new();

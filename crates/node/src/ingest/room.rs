@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use ogv_core::{Body, Cut, Edit, EditId, FileId, NodeId, OpId, Operation, Result, Signed, fail, limits};
 use ogv_view::weight_of;
@@ -51,7 +52,9 @@ fn most_edits(op: &Operation) -> u64 {
 
 /// What its edits add to files that exist. One that writes no line can only make its file lighter.
 fn gains(op: &Operation) -> impl Iterator<Item = (FileId, u64)> {
-    let writes = |edit: &&Edit| edit.hunks().iter().any(|hunk| !hunk.lines.is_empty()) && edit.blobs().next().is_none();
+    let writes = |edit: &&Edit| {
+        edit.hunks().iter().any(|hunk| !hunk.lines.is_empty()) && edit.blobs().next().is_none()
+    };
     op.edits().iter().filter(writes).map(|edit| (edit.file(EditId::default()), weight_of(edit) as u64))
 }
 
@@ -80,13 +83,12 @@ impl Room {
 
     /// Whether [`Room::check`] has anything to do.
     pub fn must_look(live: &LiveView, op: &Operation) -> bool {
-        let is_heavy =
-            |(file, gain)| gain > HEAVY_EDIT || live.view.may_outweigh(file, 2 * LEAST_BUDGET);
+        let is_heavy = |(file, gain)| gain > HEAVY_EDIT || live.view.may_outweigh(file, 2 * LEAST_BUDGET);
         most_edits(op) > LEAST_BUDGET / BUDGET_PER_FILE || gains(op).any(is_heavy)
     }
 
-    /// The packs that it `needs` have its parents.
-    pub async fn check(&self, live: &LiveView, signed: &Signed, needs: &Cut) -> Result<()> {
+    /// The packs that it `needs` have those of its parents that were saved before its call.
+    pub async fn check(&self, live: &LiveView, signed: &Signed, needs: [&Cut; 2]) -> Result<()> {
         self.check_width(live, &signed.op, needs).await?;
         let mut all = BTreeMap::<FileId, u64>::new();
         gains(&signed.op).for_each(|(file, gain)| *all.entry(file).or_default() += gain);
@@ -110,7 +112,8 @@ impl Room {
     }
 
     async fn too_heavy(&self, gains: &BTreeMap<FileId, u64>, budget: u64) -> Result<Option<FileId>> {
-        let most = gains.iter().map(|(&file, &gain)| most_before(gain, budget).map(|most| (file, most)).ok_or(file));
+        let most =
+            gains.iter().map(|(&file, &gain)| most_before(gain, budget).map(|most| (file, most)).ok_or(file));
         match most.collect::<Result<Vec<_>, _>>() {
             Ok(files) => self.query.heavy(&files).await,
             Err(file) => Ok(Some(file)),
@@ -130,13 +133,13 @@ impl Room {
         of_change.values().sum()
     }
 
-    async fn check_width(&self, live: &LiveView, op: &Operation, needs: &Cut) -> Result<()> {
+    async fn check_width(&self, live: &LiveView, op: &Operation, needs: [&Cut; 2]) -> Result<()> {
         let mut width = most_edits(op);
         if let Body::Publish(parts) = &op.body
             && width > LEAST_BUDGET / BUDGET_PER_FILE
         {
             let parts = parts.clone();
-            live.reach(needs).await?;
+            try_join_all(needs.map(|packs| live.reach(packs))).await?;
             width = live.slowly(move |view| view.files_in(&parts)).await?;
         }
         if width > LEAST_BUDGET / BUDGET_PER_FILE
@@ -164,6 +167,10 @@ impl Room {
             budgets.extend(answers.collect::<Vec<_>>().await.into_iter().flatten());
             *asked_at = Some(Instant::now());
         }
-        others.iter().filter_map(|node| budgets.get(node)).fold(self.own, |least, &it| least.min(it)).max(LEAST_BUDGET)
+        others
+            .iter()
+            .filter_map(|node| budgets.get(node))
+            .fold(self.own, |least, &it| least.min(it))
+            .max(LEAST_BUDGET)
     }
 }

@@ -19,6 +19,8 @@ use crate::views::LiveView;
 
 /// The most edits that one `Hold` names.
 const HELD_EDITS: usize = 16_384;
+/// Staged parts are checked together until they have so many edits, each of which then takes a KB.
+const CHECKED_EDITS: usize = 32_768;
 
 /// What becomes of an operation.
 #[derive(Clone)]
@@ -191,10 +193,16 @@ impl Checker {
             }
             // A claim that it names has ended by itself, and frees no path unless it has landed.
             parts.retain(|part| !part.op.is_claimed());
-            let (ops, doubted) =
-                (Vec::from_iter(parts.iter().map(Arc::as_ref)), self.claims.in_doubt(context.live));
+            let mut edits = 0;
+            let has_room = |part: &&Arc<Signed>| {
+                let before = edits;
+                edits += part.op.edits().len();
+                before < CHECKED_EDITS
+            };
+            let ops = Vec::from_iter(parts.iter().take_while(has_room).map(Arc::as_ref));
+            let doubted = self.claims.in_doubt(context.live);
             let checked = self.query.check(&ops, cut, &doubted).await?;
-            for (part, checked) in parts.drain(..).zip(checked) {
+            for (part, checked) in parts.drain(..checked.len()).zip(checked) {
                 stale.extend(stale_of(&part, checked)?);
                 needs.extend(needs_of(&part).filter(|(needed, _)| is_part(needed.op)));
             }

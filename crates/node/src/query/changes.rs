@@ -36,7 +36,10 @@ impl Query {
         let list = move |view: &View| {
             let Page { items, more } = view.changed(&since, &scope, after, page(limit), &snapshot)?;
             let found = items.into_iter().map(|changed| {
-                Ok(FileChanges { operations: view.operations_between(changed.file, &since, &snapshot)?, changed })
+                Ok(FileChanges {
+                    operations: view.operations_between(changed.file, &since, &snapshot)?,
+                    changed,
+                })
             });
             let fitting = Page::of(found, page(limit)).transpose()?;
             Ok(Page { more: more || fitting.more, ..fitting })

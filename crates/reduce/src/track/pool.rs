@@ -95,7 +95,9 @@ impl Pool {
                     let lines = memchr::memchr_iter(b'\n', text).count() + 1;
                     make_room(&mut self.ends, lines);
                     self.ends.extend(memchr::memchr_iter(b'\n', text).map(|at| (base + at + 1) as u32));
-                    self.ends.extend(text.last().filter(|&&byte| byte != b'\n').map(|_| (base + text.len()) as u32));
+                    self.ends.extend(
+                        text.last().filter(|&&byte| byte != b'\n').map(|_| (base + text.len()) as u32),
+                    );
                     make_room(&mut self.text, text.len());
                     self.text.extend_from_slice(text);
                 }
@@ -114,7 +116,10 @@ impl Pool {
             return;
         }
         let (tidy, mut part) = (self.tidy, core::mem::take(self));
-        while let Some(earlier) = part.shared.take_if(|it| it.text.len() < GROWTH * part.text.len() && it.copy_weight() < LARGE_PART) {
+        while let Some(earlier) = part
+            .shared
+            .take_if(|it| it.text.len() < GROWTH * part.text.len() && it.copy_weight() < LARGE_PART)
+        {
             part = Arc::unwrap_or_clone(earlier).joined(part);
         }
         *self = Pool { tidy, shared: Some(Arc::new(part)), ..Pool::default() };

@@ -117,7 +117,9 @@ impl Snapshot {
     pub async fn read_rules(&self) -> Result<(Rules, Vec<Left>)> {
         let reads = RULE_PATHS.map(|path| (Target::Path(path.into()), lines(0..FIRST_LINES)));
         let mut texts = Vec::new();
-        for (read, most) in self.read_each(reads.into()).await?.into_iter().zip([ATTRIBUTES_BYTES, RULES_BYTES]) {
+        for (read, most) in
+            self.read_each(reads.into()).await?.into_iter().zip([ATTRIBUTES_BYTES, RULES_BYTES])
+        {
             texts.push(match read {
                 Ok(view) if view.total_lines <= FIRST_LINES => view.lines.text,
                 Ok(view) => self.start_of(view.file, most).await?,

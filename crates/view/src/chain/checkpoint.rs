@@ -87,7 +87,17 @@ pub struct Progress {
 impl Progress {
     pub(super) fn from(id: TrackId, head: &Head, head_bytes: usize) -> Self {
         let (through, tick) = (head.through, head.tick);
-        Self { id, through, tick, head: head.offset, patches: 0, bytes: 0, bulk: 0, lowest: u64::MAX, head_bytes }
+        Self {
+            id,
+            through,
+            tick,
+            head: head.offset,
+            patches: 0,
+            bytes: 0,
+            bulk: 0,
+            lowest: u64::MAX,
+            head_bytes,
+        }
     }
 
     pub(super) fn pass(&mut self, link: &Link) {

@@ -24,9 +24,7 @@ impl Contents {
     /// What its track weighs now, without its open conflicts. Those must not keep it from being edited and decided.
     pub fn weigh(&self, ix: FileIx) -> Result<u64> {
         let (file, now) = self.now(ix);
-        let seen = self.visit(ix, &now)?;
-        let track = seen.track(TrackKind::Content).0;
-        let weight = (track.weight() - track.conflicts_weight()) as u64;
+        let weight = self.visit(ix, &now)?.track(TrackKind::Content).0.lasting_weight() as u64;
         self.weighings.lock().insert(ix, Weighing { weight, logged_bytes: file.logged_bytes });
         Ok(weight)
     }

@@ -47,7 +47,8 @@ impl Namespace {
         };
         let (mut is_done, mut bytes) = (false, 0);
         // One item past a full page shows that there are more.
-        let is_full = |count: usize, bytes: usize| count > limit || bytes > limits::PAGE_BYTES + limits::PATH_BYTES;
+        let is_full =
+            |count: usize, bytes: usize| count > limit || bytes > limits::PAGE_BYTES + limits::PATH_BYTES;
         while !is_done && !is_full(items.len(), bytes) {
             let (first, mut passed) = (next.clone(), 0);
             let stopped = self.paths.scan(&prefix, &first, |path, claimants| {

@@ -55,7 +55,8 @@ impl Paths {
     /// `serials` and `tick` are those of the last commit.
     pub fn load(rows: Rows, serials: u32, tick: Tick) -> Result<Paths> {
         let clashes = Clashes::load(&rows, tick)?;
-        let (directories, sole) = (weighed(CACHED_BYTES, |path: &RepoPath, ()| path.0.len()), SoleClaimants::new());
+        let (directories, sole) =
+            (weighed(CACHED_BYTES, |path: &RepoPath, ()| path.0.len()), SoleClaimants::new());
         let (clashes, sites, mut notes) = (RwLock::new(clashes), RwLock::default(), Vec::new());
         rows.each(&Key::Note(&RepoPath::default(), 0).kind(), |key, ()| {
             let (path, ix) = path_and_file(key);
@@ -128,7 +129,8 @@ impl Paths {
             self.directories.insert(RepoPath::new(&parent.0), ());
         }
         let clashes = self.clashes.read();
-        let around = Vec::from_iter(path.directories().chain([path.clone()]).filter_map(|it| clashes.at(&it)));
+        let around =
+            Vec::from_iter(path.directories().chain([path.clone()]).filter_map(|it| clashes.at(&it)));
         drop(clashes);
         around.into_iter().for_each(|clash| self.add_clash(clash, ix));
         Ok(serial)

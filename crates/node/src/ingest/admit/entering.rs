@@ -15,6 +15,7 @@ use super::imports;
 use super::repeats::is_refused;
 use crate::feed::Entrant;
 use crate::ingest::parents::Parents;
+use crate::ingest::room::Room;
 use crate::ingest::staleness::Finding;
 use crate::ingest::tuning::BYTES_PER_EDIT;
 use crate::scheduler::Work;
@@ -50,7 +51,8 @@ impl Admission {
         Ok(())
     }
 
-    /// Everything that needs no other node, but for the signature, which the packer checks in a batch.
+    /// Everything that needs no parent, but for the signature, which the packer checks in a batch. Only the room for a very
+    /// large operation takes other nodes to tell.
     pub(super) async fn examine(
         &self,
         batch: &Batch<'_>,
@@ -67,6 +69,9 @@ impl Admission {
             self.check_outlived(batch, signed).await?;
         }
         let parents = self.place_parents(batch, signed, receipts, granted_at)?;
+        if Room::must_look(batch.live, &signed.op) {
+            boxed(|| self.room.check(batch.live, signed, [&batch.token.packs, &parents.needs])).await?;
+        }
         Ok(Candidate { signed: signed.clone(), key, parents, finding: None })
     }
 

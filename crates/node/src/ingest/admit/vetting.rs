@@ -10,7 +10,6 @@ use super::batch::{Admission, Batch, Candidate};
 use crate::ingest::late_work::check_files;
 use crate::ingest::paths::Bounds;
 use crate::ingest::rights::{Context, Rights};
-use crate::ingest::room::Room;
 use crate::ingest::staleness::Finding;
 use crate::ingest::tuning::LOOKS_AT_ONCE;
 
@@ -92,7 +91,7 @@ impl Admission {
             true => Bounds::of_imported(batch.guard.as_ref(), signed),
             false => Bounds::of(&view.catalog(), signed),
         };
-        (Rights::must_look(signed) || Room::must_look(batch.live, &signed.op) || !bounds.are_none() || !view.unknown_creators(signed).is_empty())
+        (Rights::must_look(signed) || !bounds.are_none() || !view.unknown_creators(signed).is_empty())
             .then_some(bounds)
     }
 
@@ -105,9 +104,6 @@ impl Admission {
     ) -> Result<()> {
         if Rights::must_look(signed) {
             Box::pin(self.rights.of_body(signed, context)).await?;
-        }
-        if Room::must_look(batch.live, &signed.op) {
-            Box::pin(self.room.check(batch.live, signed, &context.token.packs)).await?;
         }
         if !context.is_import {
             Box::pin(check_files(&self.query, signed, context)).await?;

@@ -111,7 +111,7 @@ def long_names(top):
 
 
 def large_bodies(top):
-    values = [0] * near(15 << 20)
+    values = [0] * near(10 << 20)
     bodies = [{"message": "Add", "create": [{"path": top, "text": it}]} for it in (values, "\n" * near(8 << 20))]
     at_once([lambda body=body: http().call("drafts", body) for body in bodies * TIMES])
 

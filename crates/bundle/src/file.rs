@@ -278,7 +278,8 @@ fn a_file_with_many_false_ends_is_refused_at_once() {
     const STEP: usize = FRAME_HEAD + 1;
     let mut file = tempfile::tempfile().unwrap();
     // A checksum of each would take many minutes.
-    let frame = |left: usize| [&((left * STEP - FRAME_HEAD) as u32).to_le_bytes()[..], &[0; 4], &[END]].concat();
+    let frame =
+        |left: usize| [&((left * STEP - FRAME_HEAD) as u32).to_le_bytes()[..], &[0; 4], &[END]].concat();
     file.write_all(&Vec::from_iter((1..=1 << 20).rev().flat_map(frame))).unwrap();
     assert_eq!(read_end(&file).unwrap_err().code, Code::Corrupt);
 }

@@ -18,8 +18,12 @@ use crate::storage::{decode, read_at, varint};
 
 /// A look-up reads one block of about this size, and goes through half of it.
 const BLOCK_BYTES: usize = 2048;
-/// A long scan reads ever more blocks at once, up to so many.
-const MOST_BLOCKS_READ: usize = 128;
+/// A block's separator stays in memory, and among long paths is as long. So the block goes on until it has so many bytes
+/// for each of that, or else a row for each so many.
+const BYTES_PER_SEPARATOR_BYTE: usize = 32;
+const SEPARATOR_BYTES_PER_ROW: usize = 32;
+/// A long scan reads ever more blocks at once, up to about so many bytes.
+const MOST_BYTES_READ: u64 = 256 << 10;
 const CHECKSUM: usize = 4;
 
 /// What the table's list says of a run.
@@ -148,8 +152,9 @@ impl Cursor {
             return Ok(false);
         }
         if !self.read.contains(&block) {
-            let count = (2 * self.read.len()).clamp(1, MOST_BLOCKS_READ);
-            self.read = block..run.footer.ends.len().min(block + count);
+            let wanted = run.footer.ends[block + 1..].iter().take((2 * self.read.len()).saturating_sub(1));
+            let more = wanted.take_while(|(_, end)| end - run.start(block).1 <= MOST_BYTES_READ).count();
+            self.read = block..block + 1 + more;
             self.bytes.resize((run.start(self.read.end).1 - run.start(block).1) as usize, 0);
             read_at(&*run.file, run.start(block).1, &mut self.bytes)?;
         }
@@ -174,6 +179,9 @@ pub struct Writer {
     /// What the file does not have yet. It ends in the open block, which starts at `block`.
     buffer: Vec<u8>,
     block: usize,
+    /// How many rows that has, and how long its separator is.
+    rows: usize,
+    separator: usize,
     written: u64,
 }
 
@@ -192,6 +200,8 @@ impl Writer {
             last_key,
             buffer,
             block: 0,
+            rows: 0,
+            separator: 0,
             written: 0,
         }
     }
@@ -206,14 +216,18 @@ impl Writer {
         self.last_key.extend_from_slice(&key[shared..]);
         if self.buffer.len() == self.block {
             self.separators.extend_from_slice(&key[..=shared]);
-            shared = 0;
+            (self.rows, self.separator, shared) = (0, shared + 1, 0);
         }
+        self.rows += 1;
         for number in [shared, key.len() - shared, value.map_or(0, |value| value.len() + 1)] {
             varint::put(&mut self.buffer, number as u64);
         }
         self.buffer.extend_from_slice(&key[shared..]);
         self.buffer.extend_from_slice(value.unwrap_or_default());
-        if self.buffer.len() - self.block >= BLOCK_BYTES {
+        let bytes = self.buffer.len() - self.block;
+        if bytes >= BLOCK_BYTES
+            && self.separator <= (bytes / BYTES_PER_SEPARATOR_BYTE).max(self.rows * SEPARATOR_BYTES_PER_ROW)
+        {
             self.end_block();
         }
     }

@@ -54,6 +54,17 @@ unsafe impl GlobalAlloc for Allocator {
     }
 }
 
+/// Has this thread allocate from another arena, and gives the one that it had.
+pub fn switch_arena(mut arena: u32) -> u32 {
+    let (mut old, mut size) = (arena, size_of::<u32>());
+    // SAFETY: `thread.arena` reads and writes an `unsigned`, and both pointers are to one. A refusal changes nothing.
+    unsafe {
+        let name = c"thread.arena".as_ptr();
+        tikv_jemalloc_sys::mallctl(name, (&raw mut old).cast(), &mut size, (&raw mut arena).cast(), size);
+    }
+    old
+}
+
 /// Whether huge pages were refused when the process began.
 pub struct HugePages(bool);
 

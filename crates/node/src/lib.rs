@@ -41,4 +41,5 @@ pub use feed::Tuning as FeedTuning;
 pub use health::Gauges;
 pub use ingest::{node_grant, node_grants};
 pub use node::{Config, Node};
+pub use ogv_view::Heavy;
 pub use tuning::Tuning;

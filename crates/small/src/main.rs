@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, Subcommand};
-use ogv_allocator as _;
 use ogv_bench::{Outcome, Watcher};
 use ogv_client::{Home, Options};
 use ogv_server::Config;
@@ -62,6 +61,7 @@ async fn bench(url: Option<String>, args: ogv_bench::Args) -> Result<()> {
 
 #[tokio::main]
 async fn main() -> Result<()> {
+    ogv_server::Heavy::switch_by(ogv_allocator::switch_arena);
     match Cli::parse().command {
         Command::Node { folder } => {
             match ogv_server::run_until_stopped(Config::load(&folder)?, async |_| Ok(())).await? {}

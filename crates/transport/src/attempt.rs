@@ -30,7 +30,11 @@ impl Errand<'_> {
         let sent = Instant::now();
         let rpc = match rpc {
             Ok(rpc) => rpc,
-            Err(error) => return self.take_in(Err(absent_if_of_other_release(error)), to, attempt, sent),
+            Err(error) => {
+                let error =
+                    retry.copies.unsent(absent_if_of_other_release(error), self.plan.bytes_saved.is_some());
+                return self.take_in(Err(error), to, attempt, sent);
+            }
         };
         attempt.is_repeat = retry.copies.begin();
         let outcome = line

@@ -57,6 +57,14 @@ impl Copies {
         self.count.load(Relaxed)
     }
 
+    /// For a copy that could not be sent, as when a proxy refuses it. That is no verdict on one that is out.
+    pub(crate) fn unsent(&self, error: Error, saves: bool) -> Error {
+        match saves && self.count() > 0 && !error.retryable() && error.code != Code::Untrusted {
+            true => Error { code: Code::Unavailable, ..error },
+            false => error,
+        }
+    }
+
     /// For answers that have waited since they [ended](Self::end), when there were `count` copies. One that was sent
     /// meanwhile may save what they found stale.
     pub(crate) fn unless_overtaken(&self, answers: Answers, count: u32) -> Result<Answers> {

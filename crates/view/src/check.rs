@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::{
-    Body, Edit, EditId, FileId, Held, Manner, OpId, Rename, RepoPath, Result, Signed, TrackKind, Wanted,
+    Body, Cut, Edit, EditId, FileId, Held, Manner, OpId, Rename, RepoPath, Result, Signed, TrackKind, Wanted,
 };
 use ogv_reduce::{ImageState, Paths};
 use serde::{Deserialize, Serialize};
@@ -32,6 +32,8 @@ pub struct Checking {
 pub struct Checked {
     /// The view has it already. That is found out at least if it would otherwise be stale.
     pub is_saved: bool,
+    /// Then these packs have it, with the `Hold` that it may have.
+    pub saved_in: Cut,
     /// Its edits that meet something which their author has not seen. Ascending.
     pub stale: Vec<Held>,
     /// It is no claim, and settles a claimed edit.
@@ -41,6 +43,7 @@ pub struct Checked {
 impl Checked {
     pub fn merge(&mut self, other: Checked) {
         self.is_saved |= other.is_saved;
+        self.saved_in.join(&other.saved_in);
         self.settles_claimed |= other.settles_claimed;
         self.stale.extend(other.stale);
     }
@@ -204,9 +207,10 @@ fn are_free<'a>(state: &ImageState, op: OpId, edits: impl IntoIterator<Item = &'
 /// `seen` is `None` for a file that the view does not have yet.
 fn check_tracks(seen: Option<&Seen>, checking: &Checking) -> Result<Checked> {
     let mut checked = Checked::default();
-    for (track, archive) in seen.iter().flat_map(|seen| TrackKind::BOTH.map(|kind| seen.track(kind))) {
+    for (seen, kind) in seen.iter().flat_map(|seen| TrackKind::BOTH.map(|kind| (seen, kind))) {
+        let (track, archive) = seen.track(kind);
         if track.has(checking.op, archive)? {
-            return Ok(Checked { is_saved: true, ..checked });
+            return Ok(Checked { is_saved: true, saved_in: seen.snapshot.token.packs.clone(), ..checked });
         }
     }
     for (index, edit) in &checking.edits {

@@ -151,21 +151,19 @@ impl Operations {
         self.running.lock().frontier.clone()
     }
 
-    /// Where `op` is stored, if it is in `snapshot`, and whether it is staged. Of several copies, this is the one that
-    /// all its children come after.
-    pub fn locate(&self, op: OpId, snapshot: &Snapshot) -> Result<Option<(Position, bool)>> {
+    /// Where `op` is stored, if it is in `snapshot`, and whether it is staged. Of several copies, it gives the first in the
+    /// log, and then the lowest. All its children come after each of those, in the order that it is by.
+    pub fn locate(&self, op: OpId, snapshot: &Snapshot) -> Result<Option<([Position; 2], bool)>> {
         if op == self.genesis {
-            return Ok(Some((Position::default(), false)));
+            return Ok(Some((Default::default(), false)));
         }
         let Some(row) = self.storage.rows.get::<Row>(Key::Operation(op))? else { return Ok(None) };
         let mut copies = self.copies(&row)?;
         copies.retain(|copy| snapshot.cut.contains(*copy));
-        if copies.len() > 1 {
-            let applied =
-                copies.iter().map(|&copy| self.timeline.applied(copy)).collect::<Result<Vec<_>>>()?;
-            copies = applied.into_iter().min().map(|first| first.position).into_iter().collect();
-        }
-        Ok(copies.pop().map(|position| (position, row.is_staged)))
+        let [_, _, ..] = copies[..] else { return Ok(copies.pop().map(|only| ([only; 2], row.is_staged))) };
+        let applied = copies.iter().map(|&copy| self.timeline.applied(copy)).collect::<Result<Vec<_>>>()?;
+        let both = self.timeline.earliest(&copies, &snapshot.cut)?.zip(applied.into_iter().min());
+        Ok(both.map(|(first, lowest)| ([first.position, lowest.position], row.is_staged)))
     }
 
     /// Visits the operations in `snapshot` by ascending id, from `first` on, but for the genesis.

@@ -7,6 +7,7 @@ use ogv_core::api::IfStale;
 use ogv_core::{Body, Cut, FileId, Held, Level, Manner, OpId, Position};
 use ogv_core::{Result, Signed, fail};
 use ogv_view::Checked;
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::feed::Feeds;
@@ -129,13 +130,14 @@ impl Checker {
     }
 
     /// A finding for each of `ops`. If their client `has_checked` them just now, that is believed, unless some attempt
-    /// is in doubt.
+    /// is in doubt. It adds the packs of their saved copies to those that their call `rests_on`.
     pub async fn check(
         &self,
         ops: &[&Signed],
         if_stale: IfStale,
         has_checked: bool,
         context: Context<'_>,
+        rests_on: &Mutex<Cut>,
     ) -> Vec<Result<Finding>> {
         let questions = self.questions(context.live, (if_stale, has_checked), context.is_import);
         let mut findings = vec![Ok(Finding::Current); ops.len()];
@@ -144,7 +146,7 @@ impl Checker {
         if asked.is_empty() {
             return findings;
         }
-        match self.stale_edits(&asked, context).await {
+        match self.stale_edits(&asked, context, rests_on).await {
             Err(error) => places.into_iter().for_each(|place| findings[place] = Err(error.clone())),
             Ok(all) => {
                 for (place, stale) in places.into_iter().zip(all) {
@@ -164,23 +166,46 @@ impl Checker {
         &self,
         ops: &[&Signed],
         context: Context<'_>,
+        rests_on: &Mutex<Cut>,
     ) -> Result<Vec<Result<Option<Vec<Held>>>>> {
         let mut cut = context.token.packs.clone();
         cut.join(&*self.feeds.news().await?);
         let mut all = Vec::with_capacity(ops.len());
-        for (signed, checked) in
-            ops.iter().zip(self.query.check(ops, &cut, &self.claims.in_doubt(context.live)).await?)
-        {
+        for (signed, checked) in ops.iter().zip(self.compare(ops, &cut, context, rests_on).await?) {
             all.push(match (&signed.op.body, checked.is_saved) {
                 (_, true) => Ok(None),
-                (Body::Publish(parts), _) => Box::pin(self.stale_parts(parts, &cut, context)).await.map(Some),
+                (Body::Publish(parts), _) => {
+                    Box::pin(self.stale_parts(parts, &cut, context, rests_on)).await.map(Some)
+                }
                 _ => stale_of(signed, checked).map(Some),
             });
         }
         Ok(all)
     }
 
-    async fn stale_parts(&self, parts: &[OpId], cut: &Cut, context: Context<'_>) -> Result<Vec<Held>> {
+    /// A repeat gets no `Hold`, so it must be in no cut that lacks the copy which may have one.
+    async fn compare(
+        &self,
+        ops: &[&Signed],
+        cut: &Cut,
+        context: Context<'_>,
+        rests_on: &Mutex<Cut>,
+    ) -> Result<Vec<Checked>> {
+        let all = self.query.check(ops, cut, &self.claims.in_doubt(context.live)).await?;
+        for (_, checked) in ops.iter().zip(&all).filter(|(signed, it)| it.is_saved && !signed.op.is_claimed())
+        {
+            rests_on.lock().join(&checked.saved_in);
+        }
+        Ok(all)
+    }
+
+    async fn stale_parts(
+        &self,
+        parts: &[OpId],
+        cut: &Cut,
+        context: Context<'_>,
+        rests_on: &Mutex<Cut>,
+    ) -> Result<Vec<Held>> {
         let (is_part, mut needs) = (|op| parts.binary_search(&op).is_ok(), Vec::new());
         let (beside, mut stored): (Vec<_>, Vec<_>) =
             parts.iter().partition(|id| context.beside.contains_key(id));
@@ -200,8 +225,7 @@ impl Checker {
                 before < CHECKED_EDITS
             };
             let ops = Vec::from_iter(parts.iter().take_while(has_room).map(Arc::as_ref));
-            let doubted = self.claims.in_doubt(context.live);
-            let checked = self.query.check(&ops, cut, &doubted).await?;
+            let checked = self.compare(&ops, cut, context, rests_on).await?;
             for (part, checked) in parts.drain(..checked.len()).zip(checked) {
                 stale.extend(stale_of(&part, checked)?);
                 needs.extend(needs_of(&part).filter(|(needed, _)| is_part(needed.op)));

@@ -258,7 +258,7 @@ impl Query {
                 last = LogCursor { time: 0, set_back: 0, height, position, place, stored: None };
                 // A late retry of an operation may come after its children, so only its first copy counts.
                 let is_staged = !matches!(at.standing, Standing::Counts(counts) if counts == at.position);
-                if (is_staged || position == at.position)
+                if (is_staged || position == at.lowest)
                     && seen.insert(op)
                     && before.is_none_or(|before| last < before)
                 {

@@ -111,10 +111,11 @@ impl Query {
         let ids = &ids[..ids.len().min(OPERATIONS_PER_CALL)];
         let located = self.locate_all(ids, &snapshot.token).await?;
         let fetched = self.ask_stores(ids, |at| located[at].position, PeerCall::Fetch, Bytes::len).await?;
-        let receipts = ids.iter().zip(located).map(|(&id, Located { position, standing })| match standing {
-            Standing::Counts(counts) => self.receipts.issue(id, counts),
-            Standing::Unpublished => Receipt::unsealed(position),
-        });
+        let receipts =
+            ids.iter().zip(located).map(|(&id, Located { position, standing, .. })| match standing {
+                Standing::Counts(counts) => self.receipts.issue(id, counts),
+                Standing::Unpublished => Receipt::unsealed(position),
+            });
         Ok(fetched.into_iter().zip(receipts).map(|(op, receipt)| Stored { op, receipt }).collect())
     }
 

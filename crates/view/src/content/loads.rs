@@ -1,10 +1,10 @@
 //! Bounds the memory that looks at large files take together, as such a file may not stay in the cache.
 
 use std::cell::Cell;
-use std::marker::PhantomData;
 
 use parking_lot::{Condvar, Mutex};
 
+use crate::Heavy;
 use crate::files::File;
 
 /// A smaller file is bounded well enough by the number of threads.
@@ -29,7 +29,7 @@ pub struct Loads {
 }
 
 /// It stays on its thread.
-pub struct Load<'a>(&'a Loads, u64, PhantomData<*const ()>);
+pub struct Load<'a>(&'a Loads, u64, #[expect(dead_code)] Heavy);
 
 thread_local!(static HAS_LOAD: Cell<bool> = const { Cell::new(false) });
 
@@ -46,7 +46,7 @@ impl Loads {
         let (_next, mut used) = (self.queue.lock(), self.used.lock());
         self.freed.wait_while(&mut used, |used| *used + bytes > self.room);
         *used += bytes;
-        Some(Load(self, bytes, PhantomData))
+        Some(Load(self, bytes, Heavy::begin()))
     }
 }
 

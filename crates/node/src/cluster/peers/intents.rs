@@ -32,6 +32,10 @@ impl Bars {
         refused.into_iter().for_each(|op| *self.0.entry(op) = Some(Instant::now()));
     }
 
+    pub fn has(&self, op: OpId) -> bool {
+        self.0.values.contains_key(&op)
+    }
+
     /// Whether a check of `op` that began then may have missed the reason for its refusal.
     pub fn stop(&self, op: OpId, checked: Instant) -> bool {
         self.0.values.get(&op).copied().flatten().is_some_and(|refused| checked < refused + FRESH)

@@ -72,7 +72,7 @@ pub(super) struct Batch<'a> {
     pub guard: Option<Arc<Guard>>,
     /// See [`ImportTerms::Series`].
     pub retractions: Vec<OpId>,
-    /// The packs by which its files are outside protected paths.
+    /// The packs by which its files are outside protected paths, and those that have its operations already.
     pub rests_on: parking_lot::Mutex<Cut>,
     /// Another node may have been sent its operations.
     pub has_copies: bool,

@@ -144,6 +144,7 @@ impl Admission {
             earlier,
             age: 0,
             is_imported: batch.is_import(),
+            is_merge: !batch.is_import() && signed.op.merging().is_some(),
         };
         if let Some(request) = self.request(batch, &signed)? {
             batch.live.reach(&batch.token.packs).await?;

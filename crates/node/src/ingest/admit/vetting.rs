@@ -66,7 +66,8 @@ impl Admission {
         candidates.iter().for_each(|it| token.packs.join(&it.parents.needs));
         let context = Context { live, beside: &batch.ops, token: &token, is_import: batch.is_import() };
         let ops = Vec::from_iter(candidates.iter().map(|it| &*it.signed).chain(others.iter().copied()));
-        let mut findings = self.checker.check(&ops, batch.if_stale, batch.is_checked, context).await;
+        let mut findings =
+            self.checker.check(&ops, batch.if_stale, batch.is_checked, context, &batch.rests_on).await;
         let mut looks = Vec::new();
         for (Candidate { signed, .. }, finding) in candidates.iter().zip(&mut findings) {
             if let Some(bounds) = self.to_look_into(batch, signed) {

@@ -13,8 +13,11 @@ old = repo.read("lock")
 repo.land(old.replace("1", "one"), message="Generate")
 is_marked = repo.land(old.replace("5", "five"), message="Generate").held
 
-before, draft = node.peak_mib(), {"path": "lock", "at": repo.token, "text": "new\n"}
+draft = {"path": "lock", "at": repo.token, "text": "new\n"}
 post = lambda _: Http(node, ROOT / "home/key.json").call("drafts", {"message": "Edit", "change": [draft]})
+node.kill(), node.start()
+ready() and "op" in post(0) or unset("the node did not start again")
+before = node.peak_mib()
 with ThreadPoolExecutor(32) as pool:
     drafted = sum("op" in answer for answer in pool.map(post, range(32)))
 grown = node.peak_mib() - before

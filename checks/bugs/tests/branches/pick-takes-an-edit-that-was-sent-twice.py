@@ -1,11 +1,8 @@
-# Known issue: If an edit is sent again to another node, it can be saved twice. The log may then list it too late, `pick` may say that it changed no file, and a region may briefly show it although it is held. Repeat a write at the same node. [wrong answer]
-"""Harm: wrong answer. `pick` says for good that a landed edit "has changed no file", if that edit was sent to two nodes.
+"""`pick` says for good that a landed edit "has changed no file", if that edit was sent to two nodes.
 Promise: `pick` lands a change on any branch (branches.md), and a write that is sent again changes nothing (http.md).
 Steps: three nodes. Each of 24 edits is posted to one node, and then again to another, as any client does that hears nothing for a while.
 Each is picked onto a release line. No fault is needed.
-Wrong: some of the picks are refused with that error. Right: the line has all the edits. CONTROL=1: each is posted once.
-Cause: `locate` (view/src/operations.rs) takes the copy of least height for the first, and the log goes by time. `cuts_around`
-(repo/src/branch/pick.rs) reads the log up to that copy, so the cut before it can have the other, and both cuts show the same file."""
+Wrong: some of the picks are refused with that error. Right: the line has all the edits. CONTROL=1: each is posted once."""
 
 import itertools
 

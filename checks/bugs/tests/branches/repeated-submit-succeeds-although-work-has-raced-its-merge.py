@@ -1,4 +1,3 @@
-# Known issue: If a `submit` or a land got no answer, its repeat can be refused for good although the first try lands. Look at the branch or the log before you make the change anew. [wrong answer]
 """Wrong answer: a repeated `submit` from Python fails for good with "cannot be merged", although its first try has merged the branch.
 
 Promise: the first error says "send the same operation again, as it cannot apply twice". docs/commands.md says of a repeat: "If its first
@@ -7,9 +6,6 @@ try was saved after all, the second succeeds and changes nothing more". The comm
 Steps: Ada approves Bob's branch in a protected path. Bob submits it, and gets no answer as his timeout is short. The merge lands.
 Eve's land has raced it, so the branch is still open with her work. Bob calls `submit` again on the same client.
 CONTROL=1 leaves Eve's land out.
-
-Cause: `keep_submitting` (repo/src/branch/merge.rs) looks for the merge of the `unanswered` works only if the branch is not open now.
-Otherwise it takes the works that it has `found`, which are Eve's.
 """
 
 from clusterlab import *

@@ -1,13 +1,10 @@
-# Known issue: If a `submit` or a land got no answer, its repeat can be refused for good although the first try lands. Look at the branch or the log before you make the change anew. [wrong answer]
-"""Harm: wrong answer. A change that has landed is called refused for good, and its repeat puts a list's entry there twice.
+"""A change that has landed is called refused for good, and its repeat puts a list's entry there twice.
 Promises: an operation that is refused for good never turns up later (docs/requests.md). A land that is not confirmed is sent again by the
 next, and applies once (docs/working-copies.md). Retries never give a duplicate edit (the brief).
 Steps: an agent lands through a proxy with a password. The proxy passes the land on, and is restarted with another password before the
 answer is back, as when a sandbox's token is renewed. So the client's next `CONNECT` gets 407. With the password right, it lands again.
 Wrong: the first land exits with 1, as `forbidden` and not retryable, and `status` has nothing unconfirmed. The entry is in the tree twice.
 Python's `land` raises the same error for a change that is in the tree.
-Cause: `Proxy::connect` (net/src/proxy.rs) gives `Forbidden`. In `attempt` (transport/src/attempt.rs) an error of connecting passes by
-`Copies::end`, so it stands as the verdict although a copy was sent. The working copy then forgets the land (workdir/src/pending.rs).
 Right: the entry is there once. `CONTROL=1`: the proxy answers 503 meanwhile."""
 
 import threading

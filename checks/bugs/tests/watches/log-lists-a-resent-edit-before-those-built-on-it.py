@@ -1,4 +1,3 @@
-# Known issue: If an edit is sent again to another node, it can be saved twice. The log may then list it too late, `pick` may say that it changed no file, and a region may briefly show it although it is held. Repeat a write at the same node. [wrong answer]
 """Wrong answer: once a retry has been saved a second time, the log lists an edit as newer than the edits that were built on it.
 A file's newest entry is then not its newest edit, and a read just after that edit shows the two later ones.
 
@@ -8,10 +7,6 @@ and an operation's id names "the state just after it". Only older work may join 
 Steps: `regional` placement, and west is cut off. A program posts an edit in east, where it lands, and Ada edits that line twice more.
 The program has missed its answer, and posts the same operation in west, as docs/http.md tells it to. The cut heals.
 CONTROL=1 leaves the second post out. Under load the same was seen with `global` placement, when a frozen node woke and saved its copy.
-
-Cause: of several copies, `Operations::locate` (view/src/operations.rs) takes the least `Applied`, which goes by a pack's height. The log
-keeps only that copy (`Query::log` in node/src/query/log.rs), but sorts by `LogCursor`, which goes by a pack's time. A node that is
-behind or cut off seals packs that are low and late.
 """
 
 from clusterlab import *

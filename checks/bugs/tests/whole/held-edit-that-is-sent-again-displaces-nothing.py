@@ -1,13 +1,10 @@
-# Known issue: If an edit is sent again to another node, it can be saved twice. The log may then list it too late, `pick` may say that it changed no file, and a region may briefly show it although it is held. Repeat a write at the same node. [wrong answer]
-"""Harm: wrong answer. A region shows a held, stale edit in the tree, and the landed work that it met in a conflict. That lasts until the
+"""A region shows a held, stale edit in the tree, and the landed work that it met in a conflict. That lasts until the
 region has caught up, and for good at the tokens that it gave meanwhile.
 Promise: a stale edit "waits in a conflict, and pushes nothing" out, however long ago it was signed (concepts.md). This one has not stalled: it was
 checked and held. Its repeat "changes nothing" (http.md).
 Steps: two replica groups. Ada's edit has stood for 3 s. North's seat of group 0 freezes for a moment. Bob's stale edit is posted to a seat
 of group 0, and again to one of group 1, as a client does that hears nothing for a while. Cy reads the file in north.
-Wrong: Cy gets Bob's text, and at that token Ada's edit is held. Right: every read has Ada's. CONTROL=1: Bob posts it once.
-Cause: `stale_edits` (node/src/ingest/staleness.rs) gives no `Hold` for an edit that is saved already, and it is stored again.
-`Base::addition` (node/src/ingest/packer.rs) need not rest that pack on the first copy, which has the `Hold`."""
+Wrong: Cy gets Bob's text, and at that token Ada's edit is held. Right: every read has Ada's. CONTROL=1: Bob posts it once."""
 
 from clusterlab import *
 

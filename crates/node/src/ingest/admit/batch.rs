@@ -18,6 +18,7 @@ use crate::ingest::claims::Claims;
 use crate::ingest::packer::Packer;
 use crate::ingest::parents::{Finder, Parents};
 use crate::ingest::rights::Rights;
+use crate::ingest::room::Room;
 use crate::ingest::staleness::{Checker, Finding};
 use crate::query::Query;
 use crate::scheduler::Scheduler;
@@ -27,6 +28,7 @@ use crate::vitals::Vitals;
 pub struct Admission {
     pub(super) finder: Finder,
     pub(super) rights: Rights,
+    pub(super) room: Room,
     pub(super) checker: Checker,
     pub(super) packer: Arc<Packer>,
     pub(super) query: Arc<Query>,
@@ -70,7 +72,7 @@ pub(super) struct Batch<'a> {
     pub guard: Option<Arc<Guard>>,
     /// See [`ImportTerms::Series`].
     pub retractions: Vec<OpId>,
-    /// The packs by which its files are outside protected paths.
+    /// The packs by which its files are outside protected paths, and those that have its operations already.
     pub rests_on: parking_lot::Mutex<Cut>,
     /// Another node may have been sent its operations.
     pub has_copies: bool,

@@ -21,9 +21,11 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A land of part of a directory](a-land-of-part-of-a-directory.md)
 - [A land on a full disk](a-land-on-a-full-disk.md)
 - [A link in place of a directory](a-link-over-a-directory.md)
+- [A land deletes all that a sandbox hides](a-mask-with-one-tracked-name.md)
 - [A merge tool and two files that clash alike](a-merge-tool-and-twin-files.md)
 - [A merged land replaces its held one after both sides have moved the file](a-merged-land-after-both-move-the-file.md)
 - [A mistyped token is not kept](a-mistyped-token-is-not-kept.md)
+- [A directory's move deletes its masked files](a-move-deletes-masked-files.md)
 - [A move onto a path that the tree has filled](a-move-onto-a-taken-path.md)
 - [A move that is taken back](a-move-that-is-taken-back.md)
 - [A plain move whose base is not at hand](a-move-with-no-base.md)
@@ -37,8 +39,12 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A replacement is saved before held work is withdrawn](a-replacement-goes-first.md)
 - [A rule that both sides delete](a-rule-that-both-sides-delete.md)
 - [A secret is no move of its template](a-secret-is-no-move.md)
+- [A stale buffer reverts a colleague after a stuck edit is merged](a-stale-buffer-after-a-stuck-merge.md)
+- [A stale buffer reverts a colleague once its file has a new id or path](a-stale-buffer-outlives-an-id.md)
+- [A stale buffer passes if it has one line that the sync brought](a-stale-buffer-with-one-synced-line.md)
 - [A sync says that it took held work out](a-sync-says-what-is-held.md)
 - [A tracked `.env` that moves with its directory](a-tracked-secret-that-moves.md)
+- [The guard against stale buffers refuses a formatter's work](a-version-that-the-copy-never-had.md)
 - [A visit to a tag keeps unlanded edits](a-visit-to-a-tag-keeps-edits.md)
 - [A whole `.yours` file](a-whole-yours-file.md)
 - [A working copy in a sandbox is not what it seems](a-working-copy-in-a-sandbox.md)
@@ -132,31 +138,45 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A cherry-pick of an export](a-cherry-pick-of-an-export.md)
 - [A held commit is made on the lines that Git's earlier ones wrote](a-commit-is-made-on-gits-own-lines.md)
 - [A commit on top of a held one](a-commit-on-a-held-commit.md)
+- [A dry run writes, and checks too little](a-dry-run-writes-and-checks-too-little.md)
 - [A follow-up move is no rival of Git's](a-follow-up-move-is-no-rival.md)
+- [A forced push of a merged tip](a-forced-push-of-a-merged-tip.md)
 - [A guess at a squash only holds](a-guess-at-a-squash-only-holds.md)
 - [A held commit does not redo a dropped one beside it](a-held-commit-redoes-no-dropped-one.md)
 - [A killed export's lock](a-killed-exports-lock.md)
 - [A killed import leaves no file in a moved directory](a-killed-import-leaves-no-strays.md)
 - [A large commit reuses a path](a-large-commit-reuses-a-path.md)
 - [A late copy of a commit](a-late-copy-of-a-commit.md)
+- [A later push makes everything anew](a-later-push-makes-everything-anew.md)
 - [A link from Git is held whole](a-link-from-git-is-held-whole.md)
 - [A merged export does not repeat Git's earlier commits](a-merged-export-repeats-no-commit.md)
+- [A merging pull sends a push again](a-merging-pull-sends-a-push-again.md)
 - [A move that both sides made](a-move-that-both-sides-made.md)
+- [A moved file passes the guard for secrets](a-moved-file-passes-the-guard-for-secrets.md)
 - [A name that Git takes for `.git`](a-name-that-git-takes-for-its-own.md)
 - [A new file follows a directory that Git has moved](a-new-file-follows-gits-move.md)
+- [A push closes the last one first](a-push-closes-the-last-one-first.md)
+- [A push has its own rule for moves](a-push-has-its-own-rule-for-moves.md)
+- [A push passes a move that Git never had](a-push-passes-a-move-that-git-never-had.md)
+- [A push to the mirror's own branch](a-push-to-the-mirrors-own-branch.md)
+- [A push waits for two merges](a-push-waits-for-two-merges.md)
 - [A rename on a side branch](a-rename-on-a-side-branch.md)
 - [Git's revert on a busy file](a-revert-on-a-busy-file.md)
+- [A revoked push is told of a merge](a-revoked-push-is-told-of-a-merge.md)
 - [A keep of Git's side took earlier edits for later ones](a-scaffold-names-one-rival.md)
 - [A side branch makes no second copy of a file that people have renamed](a-side-branch-and-a-file-that-people-renamed.md)
+- [A tag and a branch hide each other](a-tag-and-a-branch-hide-each-other.md)
 - [A tag that Git has moved](a-tag-that-git-has-moved.md)
 - [A merged export is matched to its own files although their paths were reused](an-exports-files-under-reused-paths.md)
 - [An import after a decided clash](an-import-after-a-decided-clash.md)
+- [An import doubles a pushed entry](an-import-doubles-a-pushed-entry.md)
 - [An import names the files that follow a move, and those that cannot](an-import-names-its-strays.md)
 - [An import does not make an exported move again](an-import-redoes-no-exported-move.md)
 - [An interrupted merge and a path that is used again](an-interrupted-merge-and-a-reused-path.md)
 - [An interrupted merge under people's work](an-interrupted-merge-under-peoples-work.md)
 - [Git's revert spares what others wrote inside its block](bot-spares-lines-inside-a-block-that-git-reverts.md)
 - [A commit that is like an undone export](commit-that-is-like-an-undone-export-loses-nothing.md)
+- [Common settings of Git stop a push](common-settings-of-git-stop-a-push.md)
 - [A deepened clone imports no commit twice](deepened-clone-imports-no-commit-twice.md)
 - [After a rewrite, one author does not hear of a clash with Git](each-author-hears-of-a-clash-with-git-after-a-rewrite.md)
 - [Each author hears of a clash with Git](each-author-hears-of-a-clash-with-git.md)
@@ -235,6 +255,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [One like file is no move of a directory](one-like-file-is-no-move.md)
 - [Git's edit of a busy file that was made in ogv](one-line-of-a-busy-file.md)
 - [One tag stops no mirror](one-tag-stops-no-mirror.md)
+- [Pushes under two names double an entry](pushes-under-two-names-double-an-entry.md)
 - [Rebased exports with a rename are no clash](rebased-exports-with-a-rename-are-no-clash.md)
 - [A resumed import brings back no file that Git deleted](resumed-import-brings-back-no-file-that-git-deleted.md)
 - [A resumed import leaves no file as a tag had it](resumed-import-leaves-no-file-as-a-tag-had-it.md)
@@ -248,6 +269,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [`text=auto` in an export](text-auto.md)
 - [The file that Git's path means](the-file-that-gits-path-means.md)
 - [The mirror gives each claim to its author](the-mirror-and-claims.md)
+- [The mirror hides a directory's move](the-mirror-hides-a-directorys-move.md)
 - [Two mirrors that start at once both go on](two-mirrors-that-start-at-once-both-go-on.md)
 - [Squashes, stalled mirrors and the log of imported history](what-git-does-not-record.md)
 
@@ -548,6 +570,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A merge against a delete reverts nothing that was never shown](a-merge-against-a-delete-spares-unseen-lines.md)
 - [A move is not lost beside a write](a-move-is-not-lost-beside-a-write.md)
 - [An asynchronous watch delivers however often it is polled](a-polled-watch-delivers.md)
+- [An error repeats most of a proxy's password](a-proxys-password-becomes-a-host.md)
 - [Renaming a word finds it beside any punctuation](a-rename-finds-every-word.md)
 - [A repeat is answered after other calls have confirmed it](a-repeat-is-answered-after-other-calls.md)
 - [A stranger at one address does not stop a client](a-stranger-at-one-address.md)
@@ -569,6 +592,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [Two equal changes in one millisecond are two](equal-changes-have-different-ids.md)
 - [A draft's `foreseen` is true of its operations](foreseen-is-of-the-drafted-operations.md)
 - [Forked workers make different keys](forked-workers-make-different-keys.md)
+- [A held edit that is sent again displaces nothing](held-edit-that-is-sent-again-displaces-nothing.md)
 - [An HTTP append keeps CRLF](http-append-keeps-crlf.md)
 - [An HTTP batch tells which change was saved](http-batch-tells-which-change-was-saved.md)
 - [An entry in a list holds no change that is drafted over HTTP](http-list-entry-holds-nothing.md)
@@ -578,7 +602,9 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [HTTP takes a file's id for any path](http-takes-a-files-id-for-any-path.md)
 - [An undo of no paths takes nothing back by HTTP](http-undo-of-no-paths-takes-nothing-back.md)
 - [A land of a shared client is saved once](land-of-a-shared-client-is-saved-once.md)
+- [A land that was saved is not called refused by its proxy](land-that-was-saved-is-not-called-refused-by-its-proxy.md)
 - [A left-out line is called merged beside equal neighbours](left-out-line-is-called-dropped-beside-equal-neighbours.md)
+- [The log lists a resent edit before those built on it](log-lists-a-resent-edit-before-those-built-on-it.md)
 - [MCP does not book a change to another conversation's version](mcp-books-a-change-to-its-own-reader.md)
 - [MCP calls that are sent together keep their order](mcp-calls-sent-together-keep-their-order.md)
 - [Cancelled and unconfirmed MCP calls are heeded on a branch](mcp-cancelled-branch-call-does-nothing.md)
@@ -613,10 +639,12 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [MCP conversations do not erase each other's writes](mcp-writes-do-not-erase-each-other.md)
 - [One bare newline does not change how MCP edits a CRLF file](one-bare-newline-in-a-crlf-file.md)
 - [`/v1/outcome` answers at the cut that it is given](outcome-at-a-cut.md)
+- [A pick takes an edit that was sent twice](pick-takes-an-edit-that-was-sent-twice.md)
 - [A refused land with `each_file` saves nothing](refused-each-file-land-saves-nothing.md)
 - [A removal that is merged at a moved place is not called dropped](removal-merged-at-a-moved-place-is-not-called-dropped.md)
 - [A repeat fails after a fault that follows the acknowledgement](repeat-succeeds-after-a-fault-that-follows-the-acknowledgement.md)
 - [A repeat is told from a new request with the same words](repeated-protect-applies-once.md)
+- [A repeated submit succeeds although work has raced its merge](repeated-submit-succeeds-although-work-has-raced-its-merge.md)
 - [A repeated tag met its own first try](repeated-tag-met-its-own-first-try.md)
 - [A repeated tag named an old cut](repeated-tag-named-an-old-cut.md)
 - [Replacing everywhere lists only the places that it missed](replace-everywhere-lists-only-misses.md)
@@ -626,6 +654,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A search passes over some text in UTF-16](search-names-all-text-in-utf-16.md)
 - [Every interface refuses the secrets that a working copy does](secrets-in-every-interface.md)
 - [A small change is made again as often as a large one](small-change-is-remade-24-times.md)
+- [A submit that is refused for good is not merged later](submit-that-is-refused-for-good-is-not-merged-later.md)
 - [An argument that cannot be honoured is refused](undo-of-no-paths-takes-back-nothing.md)
 - [An undo that a full disk lost was called kept](undo-that-a-full-disk-lost-is-not-called-kept.md)
 - [A look at one directory shows no move of another](unrelated-look-leaves-no-new-file-behind.md)
@@ -647,17 +676,24 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A claim's receipt proves no parent](claim-receipt-proves-no-parent.md)
 - [Connections leave files for the disk](connections-leave-files-for-the-disk.md)
 - [A copy of one of two blobs gives that blob](copy-of-one-of-two-blobs-gives-that-blob.md)
+- [A crafted bundle is refused quickly](crafted-bundle-is-refused-quickly.md)
 - [A crowded file keeps its pace](crowded-file-keeps-its-pace.md)
+- [Deep paths stop no node](deep-paths-stop-no-node.md)
 - [An edit of a note reads alike everywhere](edit-of-a-note-reads-alike-everywhere.md)
 - [A false blob stops only its file](false-blob-stops-only-its-file.md)
 - [A full log disk stops no node](full-log-disk-stops-no-node.md)
+- [The HTTP log of long messages fits in memory](http-log-of-long-messages-fits-in-memory.md)
 - [HTTP readers of a large branch fit in memory](http-readers-of-a-large-branch-fit-in-memory.md)
 - [An undo or a pick by HTTP fits in memory](http-undo-and-pick-fit-in-memory.md)
 - [An undo by HTTP counts the operations that it reads](http-undo-counts-the-operations-it-reads.md)
 - [An idle node takes a large post](idle-node-takes-a-large-post.md)
+- [An import of a large tree stops no node](import-of-a-large-tree-stops-no-node.md)
+- [Keys with many paths stop no node](keys-with-many-paths-stop-no-node.md)
+- [A large `.gitattributes` is read in part](large-gitattributes-is-read-in-part.md)
 - [The log works after wide changes](log-works-after-wide-changes.md)
 - [A long author name is refused](long-author-name-is-refused.md)
 - [A long chain of held edits is no quick read](long-chain-is-no-quick-read.md)
+- [Many JSON values stop no process](many-json-values-stop-no-process.md)
 - [Many tests of one branch break no list](many-tests-of-one-branch-break-no-list.md)
 - [The merge of a wide branch stops no node](merge-of-a-wide-branch-stops-no-node.md)
 - [A merge of many changes to one file lands](merge-of-many-changes-to-one-file-lands.md)
@@ -669,16 +705,19 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A read of copied text stops no node](read-of-copied-text-stops-no-node.md)
 - [Readers of large files fit in memory](readers-of-large-files-fit-in-memory.md)
 - [Readers of one large file fit in memory](readers-of-one-large-file-fit-in-memory.md)
+- [A regenerated file stops no node](regenerated-file-stops-no-node.md)
 - [Repeated directory moves are refused](repeated-directory-moves-are-refused.md)
 - [A slow download finishes](slow-download-finishes.md)
 - [A small node serves binaries](small-node-serves-binaries.md)
 - [Stored copies replay in little memory](stored-copies-replay-in-little-memory.md)
+- [A text of blank lines stops no node](text-of-blank-lines-stops-no-node.md)
 - [Unread answers fit in memory](unread-http-answers-fit-in-memory.md)
 - [A log that nobody reads stops no node](unread-log-stops-no-node.md)
 
 ### Keys
 
 - [A key file that was saved another way landed](a-key-file-saved-another-way.md)
+- [Any key can displace old work by saying that it has just checked](a-key-says-that-it-has-checked.md)
 - [An agent cannot take a colleague's name](agent-cannot-take-a-colleagues-name.md)
 - [A branch's test cannot sign as its queue](branchs-test-cannot-sign-as-its-queue.md)
 - [A change applies once across a renewal](change-applies-once-across-a-renewal.md)
@@ -743,6 +782,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 
 - [A kept file follows a move after an import of a backup](a-kept-file-follows-a-move-after-an-import.md)
 - [A node acknowledged writes to files that had no name](a-sync-counts-only-under-its-name.md)
+- [`accept-loss` dropped a rule that only another release knew](accept-loss-asks-every-release.md)
 - [Accepting a loss spares packs that have turned up](accept-loss-spares-found-packs.md)
 - [Accepting a loss spares later sound work](accept-loss-spares-later-sound-work.md)
 - [Adding nodes keeps the settings of the others](add-keeps-the-data-setting.md)
@@ -758,6 +798,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A working copy recovers after an old disk](copy-recovers-after-an-old-disk.md)
 - [A damaged pack does not stop the start](damaged-pack-does-not-stop-the-start.md)
 - [The directory works after snapshots](directory-works-after-snapshots.md)
+- [An upgrade or a step back changed which disks last](disks-keep-their-standing-across-releases.md)
 - [An empty disk starts after accepted damage](empty-disk-starts-after-accepted-damage.md)
 - [Seats that started before their volumes were a new cluster](empty-disks-are-no-new-cluster.md)
 - [An export after a loss keeps work that Git has merged](export-after-a-loss-keeps-work-that-git-has-merged.md)
@@ -781,6 +822,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [An import ends no rule of the cluster](import-ends-no-rule-of-the-cluster.md)
 - [An import and a rescue keep the ends of packs](import-keeps-the-ends-of-packs.md)
 - [An import keeps the order of two nodes' work](import-keeps-the-order-of-two-nodes-work.md)
+- [A backup that was imported over a snapshot left landed changes held](import-lands-what-a-snapshot-voided.md)
 - [An import leaves no Void for later](import-leaves-no-void-for-later.md)
 - [An import obeys a rule that an earlier import brought](import-obeys-a-rule-that-an-earlier-import-brought.md)
 - [An import of a copy's backup keeps its tags](import-of-a-copys-backup-keeps-its-tags.md)
@@ -806,8 +848,11 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [`accept-loss` missed a lost rule that only a leaf knew](lost-rule-that-one-node-knows-is-made-again.md)
 - [A merge that an import holds is not called merged](merge-that-an-import-holds-is-not-called-merged.md)
 - [Merged work can be undone after an import](merged-work-can-be-undone-after-an-import.md)
+- [Seats on mount points voided changes, and called old answers complete](mount-points-speak-for-no-volume.md)
 - [New parent directories are synced](new-parent-directories-are-synced.md)
 - [No work is taken under a damage alarm](no-work-is-taken-under-a-damage-alarm.md)
+- [Seats on snapshots voided changes that their copies had published](old-disks-void-no-landed-change.md)
+- [A mark that the folder could not record founded a group again](only-the-newest-mark-counts.md)
 - [A release line's work outlives its tag](release-line-can-be-read-after-a-rescue.md)
 - [A rescue that was finished after `--reopen` left a rule twice](reopening-doubles-no-rule.md)
 - [A repaired pack raises an alarm](repaired-pack-raises-an-alarm.md)
@@ -826,6 +871,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A restore and an import keep a change that was landing](restore-and-import-keep-a-landing-change.md)
 - [A restore decides no old conflict](restore-decides-no-old-conflict.md)
 - [A restored cluster misses its data](restored-cluster-misses-its-data.md)
+- [A restore never served if its data was moved onto a marked disk](restored-group-has-begun.md)
 - [A revoked admin stays out during a rescue](revoked-admin-stays-out-during-a-rescue.md)
 - [A revoked key stays out during a rescue](revoked-key-stays-out-during-a-rescue.md)
 - [A rule that is made again is named, and replaces the old](rule-made-again-is-named-and-replaces-the-old.md)
@@ -874,6 +920,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A full node checks stale edits after an add](full-node-checks-stale-edits-after-add.md)
 - [A full node follows a retire](full-node-follows-a-retire.md)
 - [A full node refuses revoked keys after an add](full-node-refuses-revoked-keys-after-add.md)
+- [A seat that restarted on a full disk could not be drained](full-seat-can-be-drained.md)
 - [A global group within one region loses work with it](group-within-one-region.md)
 - [A grown cluster is safe once it says so](grown-cluster-is-safe-once-it-says-so.md)
 - [The half with most seats of the first group writes](half-with-most-seats-of-the-first-group-writes.md)
@@ -885,6 +932,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A node that restarts in a cut serves](node-restarted-in-a-cut-serves.md)
 - [A node restarts with a stranded pack](node-restarts-with-a-stranded-pack.md)
 - [One broken link stops no search](one-broken-link-stops-no-search.md)
+- [A change of layout succeeded, and left a group that could not write](only-able-nodes-are-seated.md)
 - [An overload outlasted its burst](overload-outlasts-its-burst.md)
 - [Reads go on after a restart with two full disks](reads-go-on-after-a-restart-with-two-full-disks.md)
 - [A seat is ready before it can vote on a layout](ready-seat-cannot-vote-yet.md)
@@ -894,6 +942,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A repair whose sync had failed counted as done](repair-whose-sync-failed-counted-as-done.md)
 - [A repeated Git import waits for the second region](repeated-git-import-waits-for-the-second-region.md)
 - [A retired hub knows saved parents](retired-hub-knows-saved-parents.md)
+- [A group that was retired without a seat could not close](retirement-waits-for-its-seats.md)
 - [A running client tags while its region is down](running-client-tags-while-its-region-is-down.md)
 - [A seat notes that it is no longer blank before it serves](seat-restarts-soon-after-its-first-write.md)
 - [Seats on old disks claim no complete answer](seats-on-old-disks-claim-no-complete-answer.md)
@@ -1027,6 +1076,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A queue's failure takes an earlier pass back](queues-failure-takes-an-earlier-pass-back.md)
 - [A refused conditional change never lands](refused-conditional-change-never-lands.md)
 - [A list entry that is made again is checked](remade-list-entry-is-checked.md)
+- [With one seat down, a restart of another stopped every whole change](restart-beside-a-missing-seat.md)
 - [A revoked sender is not told that its change has landed](revoked-sender-is-not-told-landed.md)
 - [Rival decisions leave a change whole](rival-decisions-leave-a-change-whole.md)
 - [Rival moves end after an outage](rival-moves-end-after-an-outage.md)
@@ -1056,7 +1106,13 @@ This list is for searching. To read, start with [the causes in each area](../REA
 
 ### Branches and review
 
+- [A queue fails every branch once its cache is cleared](a-cleared-cache-fails-every-branch.md)
 - [A branch at a tag of main was read as main](a-named-branch-is-read-at-a-tag.md)
+- [A test that is given with `--test` cannot run its program](a-named-test-cannot-run-its-program.md)
+- [A queue blames a branch for a part that main fails](a-partial-pass-vouches-for-main.md)
+- [A test takes the key through a socket of its user](a-test-asks-a-daemon-for-the-key.md)
+- [A test gets its queue's key and passwords from variables](a-test-has-its-queues-variables.md)
+- [A test kills its keeper, and decides the next test](a-test-kills-its-keeper.md)
 - [An act that waits out a partition names the state after it](act-that-waits-out-a-cut.md)
 - [Another key joins no stranger's branch](another-key-joins-no-strangers-branch.md)
 - [An approval does not follow a move into a protected path](approval-does-not-follow-a-move-into-a-protected-path.md)
@@ -1105,6 +1161,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A change that was read on main overwrites a branch's lines](http-change-that-was-read-on-main-spares-a-branchs-lines.md)
 - [A close over HTTP that loses to a merge fails](http-close-that-loses-to-a-merge-fails.md)
 - [A splice that was read on main replaces a like line of a branch](http-splice-that-was-read-on-main-spares-a-like-line-of-a-branch.md)
+- [A queue's jobs run each other's builds](jobs-share-a-cargo-target.md)
 - [Keeping a directory's move on a branch drops it](keep-of-a-directorys-move-on-a-branch-moves-its-files.md)
 - [A keep of a swap spares an edit between its records](keep-of-a-swap-spares-an-edit-between-its-records.md)
 - [Keeping a decision that has lost deletes both files of a path](keep-of-an-overruled-decision-on-a-branch-leaves-its-file.md)

@@ -1,3 +1,4 @@
+# Runs alone: it measures how long an edit has stood.
 """A remade wide change pushes out no edit that has stood for well over two seconds, also if a witness's disk stalls.
 
 Harm: an edit that had landed, and was read for three seconds, goes into a conflict for good.

@@ -21,12 +21,12 @@ None but the last was built.
 
 A volume is known by the inode and the birth of its top directory. `.ogv/volumes` maps paths to volumes, and the nearest entry above a file counts. Only a file that differs is asked where it is now, so a clean scan makes no more calls.
 
-- **A directory that is mounted on itself is no other volume.** Sandboxes do that to make a part writable. The listing of its parent has the inode of what is covered, so no record is needed.
+- **A directory that is mounted on itself is no other volume.** Sandboxes do that to make a part writable. The listing of its parent has the inode of what is covered, so no record is needed. One that is bound back within a mask is known by the system's table of mounts.
 - **A volume that has as many files unchanged as it lacks is a copy of the directory.** Its files then count as seen there. Those that it lacks stay with their old volume, so even this deletes nothing. An empty file proves nothing.
-- **A file that differs there, and is older than the last land or sync, stays too.** The first version took them along. Work that had landed from a volume was then reverted by the old files beneath it.
+- **A file that differs there stays too, if it is older than the last land or sync of its path.** The first version took all along, and work that had landed from a volume was reverted by the old files beneath it. The second went by the copy's last sync of any path, and a tester's fresh edits were skipped after a sync. So each path within a volume has its own time.
 - **A name must be the file's own.** An agent that has made one file in a mask may well land its directory.
 
 ## What it costs
 
-A land makes three more `statx` calls for each file that it handles, and a sync up to four. A file that was deleted on a volume before any command had seen it there must be named.
+A copy with volumes keeps a time for each path that has changed on one. A land makes three more `statx` calls for each file that it handles, and a sync up to four. A file that was deleted on a volume before any command had seen it there must be named.
 If a directory is renamed outside a sandbox, which then masks the new name, its files look deleted: nothing inside ties the two together.

@@ -6,8 +6,9 @@ Area: Working copies
 
 **Cause.** Any of the last 16 versions from before the clone counted as one that had come back.
 
-**Fix.** Such a version counts only if something shows that the file is old: the copy's own Git has it, or its time is from before the clone.
+**Fix.** The last such version, and one with the same letters as the present one, count only if something shows that the file is old: the copy's own Git has it, or its time is from before the clone.
+The first try asked that of every such version. A tester then carried a file into a new clone with a plain `cp`, and took back six fixes.
 
-**Test.** `checks/bugs/tests/copies/version-that-the-copy-never-had-lands.py`.
+**Test.** `checks/bugs/tests/copies/version-that-the-copy-never-had-lands.py` and `backup-put-back-by-cp-reverts-nothing-in-silence.py`.
 
-**Cost.** A backup from before the clone lands if a plain `cp` has given it a new time. It has the bytes and the time of a revert by hand.
+**Cost.** A backup that lacks only the last edit before the clone lands, if a plain `cp` has given it a new time. It has the bytes and the time of a revert by hand.

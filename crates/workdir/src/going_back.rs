@@ -185,8 +185,8 @@ impl WorkingCopy {
     /// Fetches the earlier versions that the copy has had but has no text of, and refuses the changes that go back to
     /// them. Each change comes with the stamp of the edit that it overwrites, so no other file's are fetched.
     ///
-    /// A version from before the clone counts only if the copy's own Git has it, or the file's time is from before the
-    /// clone too. Otherwise it is a revert by hand, or a formatter's work.
+    /// A version from before the clone may also be a revert by hand of the newest edit, or a formatter's work. Those
+    /// count only if the copy's own Git has the version, or the file's time is from before the clone too.
     pub(crate) async fn refuse_going_back_unseen(
         &self,
         client: &Client,
@@ -196,34 +196,39 @@ impl WorkingCopy {
         let (outdated, cloned) = (Outdated::of(&self.home), self.home.set_up_at()?);
         let known = outdated.versions(overwriting.iter().flat_map(|it| keys_of(it.0)))?;
         let newest = |change| keys_of(change).find_map(|key| known[&key].first().copied());
-        let bases =
-            overwriting.iter().filter_map(|(it, _)| Some([newest(it)?, it.was.as_ref()?.tracked.hash]));
-        let kept = self.bases.find(bases.flatten());
-        // Each comes with the only versions that count, unless all do.
-        let (mut wanted, mut unproven) = (Vec::new(), Vec::new());
+        let bases = overwriting
+            .iter()
+            .flat_map(|(it, _)| it.was.iter().map(|was| was.tracked.hash).chain(newest(it)));
+        let kept = self.bases.find(bases);
+        // Each comes with whether all its versions count.
+        let mut wanted = Vec::new();
         for (change, was, stamp) in
             overwriting.iter().filter_map(|(it, at)| Some((*it, it.was.as_ref()?, *at)))
         {
             match newest(change) {
                 Some(former) if [former, was.tracked.hash].iter().all(|it| kept.contains_key(it)) => {}
-                Some(_) => wanted.push((change, was, None)),
+                Some(_) => wanted.push((change, was, true)),
                 None if stamp > cloned => {}
-                None if self.tree.look(change.path())?.is_some_and(|it| it.stamp.written_ms() < cloned) => {
-                    wanted.push((change, was, None));
+                None => {
+                    let is_old =
+                        self.tree.look(change.path())?.is_some_and(|it| it.stamp.written_ms() < cloned);
+                    wanted.push((change, was, is_old));
                 }
-                None => unproven.push((change, was)),
             }
         }
-        if !unproven.is_empty() {
-            let in_git = self.versions_in_git(&Vec::from_iter(unproven.iter().map(|it| it.0.path())));
-            let in_git = unproven.into_iter().zip(in_git).filter(|(_, hashes)| !hashes.is_empty());
-            wanted.extend(in_git.map(|((change, was), hashes)| (change, was, Some(hashes))));
+        if wanted.is_empty() {
+            return Ok(Vec::new());
         }
+        let in_git = self.versions_in_git(&Vec::from_iter(wanted.iter().map(|it| it.0.path())));
         let trails = Vec::from_iter(wanted.iter().map(|(_, was, _)| self.state.trail(was.tracked.file)));
-        let mut records = Vec::new();
+        let (mut records, mut last) = (Vec::new(), vec![None; wanted.len()]);
         let mut keep = |place: usize, content: Content| {
-            let ((change, was, only), hash) = (&wanted[place], hash_of(&content));
-            if hash != was.tracked.hash && only.as_ref().is_none_or(|only| only.contains(&hash)) {
+            let ((change, was, all_count), hash) = (wanted[place], hash_of(&content));
+            let is_the_last = *last[place].get_or_insert(hash) == hash;
+            let is_respelled = || matches!((&content, text_in(&kept, &was.tracked.hash)), (Content::Text(old), Some(base)) if letters(old).eq(letters(base)));
+            if hash != was.tracked.hash
+                && (all_count || in_git[place].contains(&hash) || !is_the_last && !is_respelled())
+            {
                 self.bases.keep(&hash, content);
                 records.extend(keys_of(change).map(|key| (key, hash)));
             }
@@ -306,6 +311,11 @@ impl WorkingCopy {
         }
         Ok(())
     }
+}
+
+/// What no formatter changes.
+fn letters(text: &[u8]) -> impl Iterator<Item = &u8> {
+    text.iter().filter(|it| it.is_ascii_alphanumeric() || !it.is_ascii())
 }
 
 fn text_in<'a>(kept: &'a FxHashMap<Hash, Content>, hash: &Hash) -> Option<&'a [u8]> {

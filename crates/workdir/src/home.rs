@@ -178,11 +178,6 @@ impl Home {
         if self.read_token(TOKEN).as_ref() == Some(cut) { Ok(()) } else { self.write_token(TOKEN, cut) }
     }
 
-    /// When that last changed, in milliseconds.
-    pub(crate) fn cut_shown_at(&self) -> u64 {
-        rustix::fs::stat(self.file(TOKEN)).map_or(0, |it| crate::stamp::Stamp::of(&it).written_ms())
-    }
-
     /// Takes in the token of a client that started from `began`, beside whatever others have added.
     pub fn remember(&self, began: &Token, now: &Token) -> Result<()> {
         if began == now {

@@ -5,6 +5,7 @@
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::SystemTime;
 
 use ogv_core::{FileId, Hash, RepoPath, Result};
 use rayon::prelude::*;
@@ -25,14 +26,20 @@ const HIDDEN: &str =
     "a mount hides it, as in a sandbox; to land a file as it is here, name that file in `ogv land`";
 pub const MOUNTED: &str =
     "a mount hides it or keeps it from being replaced, as in a sandbox; sync outside that";
-const UNMOUNTED: &str = "it is as it was before a mount came and went; put it back with `ogv sync --discard PATH`, remove it if it is new, or to land a file as it is here, name that file in `ogv land`";
+const UNMOUNTED: &str = "it was last seen or deleted on a mount that is gone; to land a file as it is here, name that file in `ogv land`, or give it up with `ogv sync --discard PATH` or `rm`";
 const UNRULED: &str = "a mount hides a .gitignore that may ignore it; to land it, name it in `ogv land`";
 const CARRIED: &str =
     "it may have been moved to where a mount hides it; land outside the sandbox, or to delete it, name it";
 
-/// Where the files were last seen. The nearest entry at or above a path counts, so a copy with no mounts has none.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct Seen(BTreeMap<RepoPath, Volume>);
+pub struct Seen {
+    /// Where the files were last seen. The nearest entry at or above a path counts, so a copy with no mounts has none.
+    volumes: BTreeMap<RepoPath, Volume>,
+    /// The paths at which files have ever been seen on a mounted volume.
+    tops: BTreeSet<RepoPath>,
+    /// When a land or a sync last changed each file within those, in milliseconds. Other volumes have not followed.
+    changed_at: BTreeMap<RepoPath, u64>,
+}
 
 impl Seen {
     pub fn read(home: &Home) -> Result<Self> {
@@ -41,10 +48,10 @@ impl Seen {
 
     fn place(&self, path: &RepoPath) -> Place {
         let mut top = path.clone();
-        while !self.0.is_empty() && !top.0.is_empty() && !self.0.contains_key(&top) {
+        while !self.volumes.is_empty() && !top.0.is_empty() && !self.volumes.contains_key(&top) {
             top = split(&top).0;
         }
-        self.0.get(&top).map_or_else(Place::default, |&volume| Place { top, volume })
+        self.volumes.get(&top).map_or_else(Place::default, |&volume| Place { top, volume })
     }
 
     fn on(&self, path: &RepoPath) -> Volume {
@@ -52,24 +59,29 @@ impl Seen {
     }
 
     fn set(&mut self, path: &RepoPath, volume: Volume) {
-        self.0.remove(path);
+        self.volumes.remove(path);
         if self.on(path) != volume {
-            self.0.insert(path.clone(), volume);
+            self.volumes.insert(path.clone(), volume);
         }
     }
 }
 
-/// What a scan has found, for looking up. A file is old if it was written before the last land or sync.
+/// What a scan has found, for looking up. A file is left over if it was written before its path was last changed.
 struct Looks<'a> {
     absent: FxHashSet<&'a RepoPath>,
-    /// Of each modified file.
-    is_old: FxHashMap<&'a RepoPath, bool>,
-    old_and_new: Vec<&'a RepoPath>,
+    /// Of each modified file. An empty one may be only the point of a mount.
+    is_left_over: FxHashMap<&'a RepoPath, bool>,
+    new_and_left_over: Vec<&'a RepoPath>,
 }
 
 impl<'a> Looks<'a> {
-    fn of(found: &'a Found, since_ms: u64) -> Self {
-        let is_old = |local: &Local| local.stamp.written_ms() < since_ms;
+    fn of(found: &'a Found, seen: &Seen) -> Self {
+        let is_old =
+            |path, local: &Local| seen.changed_at.get(path).is_some_and(|at| local.stamp.written_ms() <= *at);
+        let modified = found
+            .modified
+            .iter()
+            .map(|(path, _, local, _)| (path, local.stamp.size == 0 || is_old(path, local)));
         Self {
             absent: found
                 .missing
@@ -77,8 +89,8 @@ impl<'a> Looks<'a> {
                 .map(|it| &it.0)
                 .chain(found.skipped.iter().map(|it| &it.path))
                 .collect(),
-            is_old: found.modified.iter().map(|it| (&it.0, is_old(&it.2))).collect(),
-            old_and_new: found.new.iter().filter(|it| is_old(&it.1)).map(|it| &it.0).collect(),
+            is_left_over: modified.collect(),
+            new_and_left_over: found.new.iter().filter(|it| is_old(&it.0, &it.1)).map(|it| &it.0).collect(),
         }
     }
 
@@ -128,7 +140,7 @@ impl WorkingCopy {
             tops.extend(is_mask.then_some(top));
         }
         // A new file has an entry of its own if it was found there as a volume came or went.
-        let mask_of_new = |path: &RepoPath| match self.seen.0.contains_key(path) {
+        let mask_of_new = |path: &RepoPath| match self.seen.volumes.contains_key(path) {
             true => mask_of(path),
             false if tops.is_empty() => None,
             false => {
@@ -212,8 +224,10 @@ impl WorkingCopy {
         let differing =
             found.missing.par_iter().map(|it| &it.0).chain(found.modified.par_iter().map(|it| &it.0));
         let mut tops: BTreeSet<_> = differing.map(|path| volumes.place(path).top).collect();
-        tops.extend(found.mounts.iter().chain(self.seen.0.keys()).cloned().chain([RepoPath::default()]));
-        let looks = LazyCell::new(|| Looks::of(found, self.home.cut_shown_at()));
+        tops.extend(
+            found.mounts.iter().chain(self.seen.volumes.keys()).cloned().chain([RepoPath::default()]),
+        );
+        let looks = LazyCell::new(|| Looks::of(found, &self.seen));
         for top in tops {
             let volume = volumes.place(&top).volume;
             if volume == seen.on(&top) {
@@ -224,28 +238,26 @@ impl WorkingCopy {
             // A mask may well have an empty file.
             let unchanged = files.iter().filter(|(path, tracked)| {
                 (tracked.hash != Hash::of(b"") || **path == top)
-                    && !looks.is_old.contains_key(path)
-                    && seen.on(path) != volume
+                    && !looks.is_left_over.contains_key(path)
                     && is_here(path)
             });
             let lacking = files.keys().filter(|it| looks.is_absent(it) && volumes.place(it).volume == volume);
             // Then it is no mask, but a copy of the directory.
             let is_copy = unchanged.count() >= lacking.count().max(1);
-            if !is_copy && volume != Volume::Own {
+            if !is_copy && (volume != Volume::Own || files.contains_key(&top)) {
                 continue;
             }
-            // What it has from before the last land or sync may be what that has replaced or removed.
-            let is_current =
-                |path: &RepoPath| is_copy && is_here(path) && looks.is_old.get(path) != Some(&true);
+            let is_current = |path: &RepoPath| is_here(path) && looks.is_left_over.get(path) != Some(&true);
             let now =
                 Vec::from_iter(files.keys().map(|it| if is_current(it) { volume } else { seen.on(it) }));
-            let left = looks.old_and_new.iter().filter(|it| it.is_within(&top) && seen.on(it) != volume);
-            let left = Vec::from_iter(left.map(|&it| (it.clone(), seen.on(it))));
-            if is_copy || files.is_empty() {
+            let left = looks.new_and_left_over.iter().filter(|it| it.is_within(&top));
+            let left = Vec::from_iter(left.map(|&it| (it.clone(), seen.on(it))).filter(|it| it.1 != volume));
+            if files.is_empty() || now.contains(&volume) {
+                seen.tops.extend((volume != Volume::Own).then(|| top.clone()));
                 seen.set(&top, volume);
                 files.keys().zip(now).for_each(|(path, volume)| seen.set(path, volume));
             }
-            seen.0.extend(left);
+            seen.volumes.extend(left);
         }
         self.keep_seen(seen)
     }
@@ -256,14 +268,15 @@ impl WorkingCopy {
         let volumes = Volumes::of(&self.tree);
         let written = updates.par_iter().filter_map(|(path, tracked)| Some((path, tracked.as_ref()?)));
         let written: Vec<_> = written.map(|(path, tracked)| (path, tracked, volumes.place(path))).collect();
-        if self.seen.0.is_empty() && written.iter().all(|it| it.2.volume == Volume::Own) {
+        if self.seen.tops.is_empty() && written.iter().all(|it| it.2.volume == Volume::Own) {
             return Ok(());
         }
         let before = self.index.get(updates.keys().cloned())?;
         let origins = FxHashMap::from_iter(before.iter().map(|(path, tracked)| (tracked.file, path)));
         let (mut seen, mut unseen) = (self.seen.clone(), Vec::new());
-        updates.iter().filter(|it| it.1.is_none()).for_each(|(path, _)| _ = seen.0.remove(path));
+        updates.iter().filter(|it| it.1.is_none()).for_each(|(path, _)| _ = seen.volumes.remove(path));
         for (path, tracked, Place { top, volume }) in written {
+            seen.tops.extend((volume != Volume::Own).then(|| top.clone()));
             let origin = origins.get(&tracked.file).copied().or(before.contains_key(path).then_some(path));
             match origin.map(|it| self.seen.on(it)).filter(|it| *it != volume) {
                 Some(former) if self.tree.hash(path)?.is_none_or(|it| it.1 != tracked.hash) => {
@@ -275,6 +288,14 @@ impl WorkingCopy {
             }
         }
         unseen.into_iter().for_each(|(path, former)| seen.set(path, former));
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        for (path, tracked) in updates {
+            if tracked.map(|it| it.hash) != before.get(path).map(|it| it.hash)
+                && seen.tops.iter().any(|top| path.is_within(top))
+            {
+                seen.changed_at.insert(path.clone(), now);
+            }
+        }
         self.keep_seen(seen)
     }
 

@@ -3,9 +3,12 @@
 //!
 //! A mount's number means nothing to the next process, so a volume is known by the inode and the birth of its top.
 
+use std::ffi::OsStr;
 use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
 
+use gix::bstr::ByteSlice;
 use ogv_core::RepoPath;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -61,9 +64,10 @@ impl<'a> Volumes<'a> {
         }
         let top =
             path.directories().find(|it| self.tree.mount_of(it) == mount).unwrap_or_else(|| path.clone());
-        let place = match self.tree.is_mounted_on_itself(&top) && !self.tree.is_shut(&top) {
-            true => self.place(&split(&top).0),
-            false => Place { volume: self.tree.volume_at(&top), top },
+        let place = match self.tree.is_shut(&top) {
+            false if self.tree.is_mounted_on_itself(&top) => self.place(&split(&top).0),
+            false if self.tree.is_bound_back(&top) => Place::default(),
+            _ => Place { volume: self.tree.volume_at(&top), top },
         };
         self.mounts.lock().insert(mount, place.clone());
         place
@@ -85,7 +89,14 @@ pub fn is_shut(parent: impl AsFd, name: &[u8]) -> bool {
     is_mount(&parent, name) && fs::accessat(parent, name, Access::READ_OK, AtFlags::EACCESS).is_err()
 }
 
-fn look(path: &std::path::Path) -> Option<Statx> {
+/// A path as the table of mounts writes it.
+fn unescaped(field: &[u8]) -> PathBuf {
+    let signs = [("\\040", " "), ("\\011", "\t"), ("\\012", "\n"), ("\\134", "\\")];
+    OsStr::from_bytes(&signs.iter().fold(field.to_vec(), |text, (code, sign)| text.replace(code, sign)))
+        .into()
+}
+
+fn look(path: &Path) -> Option<Statx> {
     let wanted = StatxFlags::MNT_ID | StatxFlags::INO | StatxFlags::BTIME;
     fs::statx(CWD, path, AtFlags::SYMLINK_NOFOLLOW, wanted).ok()
 }
@@ -118,6 +129,24 @@ impl Tree {
             Some((shown.st_dev, shown.st_ino) == (fs::fstat(parent).ok()?.st_dev, covered.inode))
         };
         is_same() == Some(true)
+    }
+
+    /// Whether the mount at `top` shows the copy's own directory of that path, within a mask over one above it. The
+    /// system's table has each mount's device, where it starts on that, and where it is mounted.
+    fn is_bound_back(&self, top: &RepoPath) -> bool {
+        let table = std::fs::read("/proc/self/mountinfo").unwrap_or_default();
+        let source = |path: &RepoPath| {
+            let number = self.mount_of(path)?.to_string();
+            let mut mounts = table.lines().map(|line| Vec::from_iter(line.split_str(" ")));
+            let &[_, _, device, start, point, ..] = &mounts.find(|it| it[0] == number.as_bytes())?[..] else {
+                return None;
+            };
+            let located = self.locate(path).canonicalize().ok()?;
+            Some((device, unescaped(start).join(located.strip_prefix(unescaped(point)).ok()?)))
+        };
+        let own = source(&".ogv".into())
+            .map(|(device, data)| (device, data.with_file_name(OsStr::from_bytes(&top.0))));
+        own.is_some() && own == source(top)
     }
 
     fn volume_at(&self, top: &RepoPath) -> Volume {

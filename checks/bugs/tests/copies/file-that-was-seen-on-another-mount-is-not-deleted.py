@@ -56,6 +56,12 @@ with mounted("ro", "work/ro"):
     (work / "ro/a").unlink()
     lands("a directory that is mounted on itself", {"ro/a": None})
 
+put(work / "app/src/only", "one\n"), put(work / "app/src/other", "two\n"), put(work / "app/private", "private\n")
+lands("an app", {"app/src/only": "one\n", "app/src/other": "two\n", "app/private": "private\n"})
+with mounted("../real", "work/app/src"), mounted("app"), mounted("app/src", "real"):
+    put(work / "app/src/only", "edited\n"), (work / "app/src/other").unlink()
+    lands("a directory that is bound back", {"app/src/only": "edited\n", "app/src/other": None})
+
 with mounted("made"):
     put(work / "made/file", "made\n")
     lands("a new file in a tmpfs", {"made/file": "made\n"})
@@ -73,6 +79,9 @@ cli("sync", cwd=work)
 with mounted("data", "empty"):
     arrives("data/file") or verdict(False, "a sync left an empty volume")
 lands("the volume is gone", {})
+with mounted("data", "empty"):
+    put(work / "data/new", "new\n"), (work / "data/file").unlink()
+    lands("the volume is back", {"data/new": "new\n", "data/file": None})
 
 shutil.copytree(work / "copied", ROOT / "volume")
 with mounted("copied", "volume"):

@@ -6,6 +6,7 @@ from desk import *
 ada, FILES = up(), {"reverted": numbers(9), "formatted": "a = 1\nb = 2\n"}
 create(ada, FILES)
 ada.land(ada.read("reverted").append("debug\n"), ada.read("formatted").replace("b = 2", "b=2"), message="Hurry")
+ada.land(ada.read("formatted").replace("a = 1", "a=1"), message="Hurry more")
 new_key("bob"), cli("clone", os.environ["OGV_URL"], "copy", who="bob")
 for path, text in FILES.items():
     put(f"copy/{path}", text)

@@ -115,8 +115,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         None => {}
     }
     let Some(landed) = joined(resent, landed.map(|landed| apart.into_iter().fold(landed, with_apart))) else {
-        let nothing =
-            json!({"op": null, "token": client.token().to_string(), "conflicts": [], "held": false});
+        let nothing = json!({"op": null, "token": client.token().to_string(), "conflicts": [], "held": false, "skipped": crate::describe::skipped(&skipped)});
         return cx.print(&nothing, |out| Ok(writeln!(out, "Nothing to land")?));
     };
     if !gone_back.is_empty() {

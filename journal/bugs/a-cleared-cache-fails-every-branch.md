@@ -6,8 +6,8 @@ Area: Branches and review
 
 **Cause.** The directory was made once, and a grant that could not be opened was left out in silence.
 
-**Fix.** It is made again before each run. If another named path is missing, the queue waits and blames nobody.
+**Fix.** It is made again before each run. If another named path is missing, the queue waits and blames nobody. A path that is named like a socket or a lock is never made, as a directory there stops its owner.
 
-**Test.** `checks/bugs/tests/branches/queue-goes-on-after-its-cache-is-cleared.py`.
+**Test.** `checks/bugs/tests/branches/queue-goes-on-after-its-cache-is-cleared.py` and `missing-lock-is-not-made-a-directory.py`.
 
 **Cost.** None.

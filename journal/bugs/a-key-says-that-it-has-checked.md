@@ -6,7 +6,7 @@ Area: Keys
 
 **Cause.** A node skipped its check for stale edits on the sender's word. No client of ogv's gives that word for an ordinary edit any more.
 
-**Fix.** Only an admin is believed, who may skip every check anyway. Tests stage their races so.
+**Fix.** Only an admin is believed, who may skip every check anyway. Tests stage their races so, which a tester of connectors found as strict.
 
 **Test.** `checks/bugs/tests/keys/key-that-says-it-has-checked-displaces-no-work.py`.
 

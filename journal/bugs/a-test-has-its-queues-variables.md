@@ -10,4 +10,6 @@ Area: Branches and review
 
 **Test.** `checks/bugs/tests/branches/test-gets-no-variable-with-the-key-in-base64.py` and `checks/bugs/tests/branches/failed-test-records-no-password-of-its-proxy.py`.
 
+An older test now names its variables. A tester of connectors checked that it is as strict.
+
 **Cost.** A test that needs another variable must be given it.

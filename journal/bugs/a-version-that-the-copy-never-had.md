@@ -11,4 +11,6 @@ The first try asked that of every such version. A tester then carried a file int
 
 **Test.** `checks/bugs/tests/copies/version-that-the-copy-never-had-lands.py` and `backup-put-back-by-cp-reverts-nothing-in-silence.py`.
 
+Two older tests now give the very last version its old time. A tester of connectors read a first change, which did so for every version, and found it weaker. This is the form that the tester asked for.
+
 **Cost.** A backup that lacks only the last edit before the clone lands, if a plain `cp` has given it a new time. It has the bytes and the time of a revert by hand.

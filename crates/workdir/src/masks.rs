@@ -176,6 +176,7 @@ impl WorkingCopy {
         found.secrets.retain(|it| !masked.contains_key(&it.0));
         // Whoever has named a directory in a mask is told of that one.
         let told = masked.iter().map(|(path, (top, reason))| {
+            let top = if top.0.is_empty() { path } else { top };
             (named.iter().find(|it| it.is_within(top) && path.is_within(it)).unwrap_or(top), *reason)
         });
         let told = BTreeMap::from_iter(told).into_iter();
@@ -241,9 +242,10 @@ impl WorkingCopy {
                     && !looks.is_left_over.contains_key(path)
                     && is_here(path)
             });
-            let lacking = files.keys().filter(|it| looks.is_absent(it) && volumes.place(it).volume == volume);
+            let differs = |path| looks.is_absent(path) || looks.is_left_over.contains_key(path);
+            let differing = files.keys().filter(|it| differs(it) && volumes.place(it).volume == volume);
             // Then it is no mask, but a copy of the directory.
-            let is_copy = unchanged.count() >= lacking.count().max(1);
+            let is_copy = unchanged.count() >= differing.count().max(1);
             if !is_copy && (volume != Volume::Own || files.contains_key(&top)) {
                 continue;
             }

@@ -1,4 +1,5 @@
-"""Files have several edits from before Bob's clone, on main and on a branch. He puts back older versions with their times, one of them edited.
+"""Files have several edits from before Bob's clone, on main and on a branch. He puts back older versions, one of them edited.
+Those that lack only the last edit look like reverts by hand, so they come with their old times.
 Wrong: a land takes those edits out. Right: each is refused until it is named, and a new rewrite of the last edit lands."""
 
 from desk import *
@@ -20,7 +21,8 @@ cli("clone", os.environ["OGV_URL"], "branch", "--branch", "fix", who="bob")
 stale = {"added": old.replace("<2>\n", "two\n").encode(), "removed": old.encode(), "image": b"\0old"}
 for copy, files in [(ROOT / "main", stale), (ROOT / "branch", stale | {"on-branch": old.encode()})]:
     for path, text in files.items():
-        (copy / path).write_bytes(text), os.utime(copy / path, (began, began))
+        (copy / path).write_bytes(text)
+        path == "added" or os.utime(copy / path, (began, began))
         status, said = run("land", "-m", "Edit", cwd=copy)
         (status != 0 and "takes back" in str(said)) or verdict(False, copy, path, said)
         cli("sync", "--discard", path, cwd=copy)

@@ -26,6 +26,8 @@ const DEVICES: &str =
 const AT_HOME: &str = ".rustup .local/lib .asdf .tool-versions";
 /// Where the system answers for the names of users and hosts.
 const SOCKETS: &str = "/run/nscd/socket /run/systemd/resolve/io.systemd.Resolve /var/lib/sss/pipes/nss";
+/// A missing path to write is made as a directory, unless it ends so. That would stop a daemon, or Cargo.
+const NO_DIRECTORIES: [&str; 4] = [".sock", ".socket", ".lock", ".package-cache"];
 /// In the home directory, these have a `bin`, and beside it credentials that none of its programs needs.
 const NO_INSTALLATIONS: [&str; 2] = [".cargo", ".local"];
 
@@ -110,7 +112,9 @@ impl Surroundings {
         let mut named = Vec::new();
         for (paths, may_write) in [(&args.allow_read, false), (&args.allow_write, true)] {
             for path in paths {
-                let made = if may_write && !path.exists() { fs::create_dir_all(path) } else { Ok(()) };
+                let is_cache =
+                    may_write && !NO_DIRECTORIES.iter().any(|end| path.to_string_lossy().ends_with(end));
+                let made = if is_cache && !path.exists() { fs::create_dir_all(path) } else { Ok(()) };
                 let found = made.and_then(|()| grant(path, may_write, true)).map_err(
                     |cause| error!(Io, "cannot allow tests {path:?}: {cause}"; "name a file or directory of this machine"),
                 )?;

@@ -27,10 +27,11 @@ pub struct Variables {
     secrets: Vec<String>,
 }
 
-/// What stands between the user's name and the host, if the value is a URL.
+/// What stands between the user's name and the host, if the value is a URL. A long name alone is a token.
 fn password(value: &str) -> Option<&str> {
     let (user, _) = value.split_once("://").map_or(value, |it| it.1).rsplit_once('@')?;
-    Some(user.split_once(':')?.1).filter(|it| !it.is_empty())
+    let token = Some(user.trim_end_matches(':')).filter(|it| it.len() >= SHORTEST_SECRET);
+    user.split_once(':').map(|it| it.1).filter(|it| !it.is_empty()).or(token)
 }
 
 impl Variables {
@@ -93,4 +94,5 @@ fn a_secret_is_blanked_also_where_the_record_starts_within_it() {
     let variables = Variables { passed: Vec::new(), secrets: vec![secret.into()] };
     assert_eq!(variables.blanked(b"P@ss/word, or P@ss/word.", 4), "***, or ***.");
     assert_eq!(password("https://user@host:80"), None);
+    assert_eq!(password("https://a-long-token:@host:80"), Some("a-long-token"));
 }

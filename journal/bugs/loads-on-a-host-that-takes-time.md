@@ -23,3 +23,7 @@ The third script slowed syncs with `strace`, which stops a node at every system 
 **Fix.** The first two already sized their load by the number of cores. They now spin for 3 s, and count the cores that they really get. That does not depend on the product, and on a quiet host the load is as it was. The verdict is unchanged, and prints `WRONG:`.
 The third delays only the syncs, by a preloaded library, with the same load and verdict. It also checks that landings did slow down.
 The driver prints the stolen time of each script that runs alone. A host that slows down in the middle of a run can still fail one.
+
+**Second reading.** A tester of these changes found the third as strict as before, and the first two weaker: five seconds of noise had cut their load to a third.
+They now take the best of up to ten spins, and have no scene below a third of their cores. The tester had asked for three quarters. We kept a third, as the script has always sized its load for four to fourteen cores.
+The same tester passed the changes to the driver and to the upgrade under load, and the four scripts that are back in their older form.

@@ -4,6 +4,8 @@ Wrong: the nodes take that for an overload, and let so few calls in that a backl
 Right: each landing takes longer, and all of the load lands. CONTROL=1 leaves the disks alone.
 """
 
+import statistics
+
 from storelab import *
 
 RATE, SECONDS = 400, 32
@@ -22,6 +24,6 @@ timeline = run("bench", "--merge", report)[1]["timeline"][:SECONDS]
 rates = [second["landed_per_s"] for second in timeline]
 say("landed:", *map(round, rates))
 sum(rates[2:8]) / 6 >= 0.9 * RATE or unset("the load did not hold before the disks were slowed")
-is_slow = max(second["p50_ms"] or 0 for second in timeline[10:]) >= 100
+is_slow = statistics.median(second["p50_ms"] or 0 for second in timeline[10:]) >= 100
 is_slow or CONTROL or unset("the disks were not slowed")
 verdict(sum(rates[8:]) / (SECONDS - 8) >= 0.88 * RATE, "the share that landed on slow disks")

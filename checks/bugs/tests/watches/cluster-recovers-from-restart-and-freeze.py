@@ -23,9 +23,15 @@ OGV, ONE_REGION, PYTHON = os.environ["OGV"], "restart" in sys.argv[1:], "python"
 cores = min(14, len(os.sched_getaffinity(0)))
 count = int(os.environ.get("NODES") or (3 if ONE_REGION else 12 if cores >= 12 else 6))
 SPIN = "import time\nend = time.monotonic() + 3\nwhile time.monotonic() < end: pass\nprint(time.process_time() / 3)"
+given = 0
 # A host that takes time from its guest leaves fewer cores than it shows, and the load would be no third of what holds.
-spinners = [subprocess.Popen([sys.executable, "-c", SPIN], stdout=subprocess.PIPE) for _ in os.sched_getaffinity(0)]
-given = sum(float(it.communicate()[0]) for it in spinners)
+for _ in range(10):  # A passing noise must not lighten the load.
+    if round(given) < cores:
+        spinners = [subprocess.Popen([sys.executable, "-c", SPIN], stdout=subprocess.PIPE) for _ in os.sched_getaffinity(0)]
+        given = max(given, sum(float(it.communicate()[0]) for it in spinners))
+if given < cores / 3:
+    print(f"could not set the scene: it gets {given:.1f} of {cores} cores")
+    sys.exit(2)
 rate = int(os.environ.get("RATE", 110 * min(cores, round(given))))
 clients = os.environ.get("CLIENTS", max(64, rate * 314 // 1000) if PYTHON else 2500)
 SECONDS, BEFORE, AFTER = 75, slice(2, 10), slice(58, 75)

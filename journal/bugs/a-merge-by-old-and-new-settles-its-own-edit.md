@@ -6,6 +6,6 @@ Area: Decisions
 
 **Cause.** A branch has one conflict for each file, and `decide_stuck` settled its first stuck edit wherever the text stood.
 
-**Fix.** It settles the edit that contests the replaced lines. If several are held and none does, it is refused. A tester of that fix found that lines which `new` only repeats must not count.
+**Fix.** It settles the edit that contests the replaced lines. If several are held and none does, it is refused. A tester of that fix found that lines which `new` only repeats must not count, and that two authors' edits in turn are settled as one. That is refused unless all their contested stretches are merged.
 
 **Test.** `checks/bugs/tests/branches/merge-by-old-and-new-drops-no-edit-that-is-held-elsewhere.py`.

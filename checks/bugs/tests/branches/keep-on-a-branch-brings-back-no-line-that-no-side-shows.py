@@ -37,4 +37,4 @@ except ogv.Error as refusal:
     scene(refusal.code == "ambiguous")
     left = refusal
 now = on(D).read("f").text.split()
-lab.verdict("leak(token)" not in now or "leak(token)" in sum(shown, []), "shown", shown, "file", now, "left", left)
+lab.verdict("leak(token)" not in now or any("leak(token)" in it for it in shown), "shown", shown, "file", now, "left", left)

@@ -21,7 +21,7 @@ create_apart(ogv.connect(c.url()), files)
 programs = {path: c.client("ada", "north-1", timeout=20) for path in files}
 for region in (["east-1", "east-2"], ["north-1", "north-2"]):
     c.kill(*region)
-    c.env |= dict.fromkeys(region, {"OGV_TEST_NEXT_RELEASE": "1"})
+    c.env |= {key: {"OGV_TEST_NEXT_RELEASE": "1"} for key in region}
     c.start(*region)
     c.wait_ready() or unset("a region did not start")
     [program.read(path) for path, program in programs.items()]

@@ -14,7 +14,7 @@ from single import *
 for name in [it for it in os.environ if it.lower().endswith("_proxy")]:
     del os.environ[name]
 # The script has its own network. The node gets an address in it that is not the loopback's.
-subprocess.run("ip address add 192.0.2.7/32 dev lo".split(), check=True)
+subprocess.run(["ip", "address", "add", "192.0.2.7/32", "dev", "lo"], check=True)
 
 (port,) = free_ports(1)
 server = start([OGV, "--json", "serve", ROOT / "repo", "--listen", f"192.0.2.7:{port}"], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)

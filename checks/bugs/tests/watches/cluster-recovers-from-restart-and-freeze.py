@@ -23,7 +23,7 @@ OGV, ONE_REGION, PYTHON = os.environ["OGV"], "restart" in sys.argv[1:], "python"
 cores = min(14, len(os.sched_getaffinity(0)))
 count = int(os.environ.get("NODES") or (3 if ONE_REGION else 12 if cores >= 12 else 6))
 SPIN = "import time\nend = time.monotonic() + 3\nwhile time.monotonic() < end: pass\nprint(time.process_time() / 3)"
-given = 0
+given = 0.0
 # A host that takes time from its guest leaves fewer cores than it shows, and the load would be no third of what holds.
 for _ in range(10):  # A passing noise must not lighten the load.
     if round(given) < cores:

@@ -17,6 +17,10 @@ use super::{connect, local, marks, outlive, plan};
 use crate::context::Context;
 use crate::output;
 
+const POLL: Duration = Duration::from_millis(200);
+/// How long a retirement waits for a seat to answer.
+const SEAT_WAIT: Duration = Duration::from_secs(5);
+
 #[derive(Clone, Copy, Default, clap::Args)]
 pub struct Force {
     /// Make the change though most seats cannot vote on it. Only if they are gone for good, or two layouts may result
@@ -203,14 +207,21 @@ pub async fn replace(args: Replace, cx: &Context) -> Result<()> {
 
 pub async fn retire(args: Retire, cx: &Context) -> Result<()> {
     let client = connect(args.dir.as_deref(), cx).await?;
-    let (before, statuses) = (client.cluster().layout().layout.groups.len(), client.status().await?);
     let old = client.cluster().layout();
     let Some(group) = old.layout.groups.get(args.group) else {
         fail!(NotFound, "the cluster has no group {}; `ogv cluster status` lists them", args.group);
     };
-    let is_down =
-        |id: &&NodeId| statuses.iter().any(|it| it.node == **id && it.health == Health::Unreachable);
-    let down = Vec::from_iter(group.seats.iter().filter(is_down).map(|&id| &old.layout.node(id).name));
+    let (before, mut down, began) = (old.layout.groups.len(), group.seats.clone(), Instant::now());
+    // A busy seat may miss one round of asking.
+    let statuses = loop {
+        let statuses = client.status().await?;
+        down.retain(|&id| statuses.iter().any(|it| it.node == id && it.health == Health::Unreachable));
+        if down.is_empty() || args.force || began.elapsed() > SEAT_WAIT {
+            break statuses;
+        }
+        sleep(POLL).await;
+    };
+    let down = Vec::from_iter(down.iter().map(|&id| &old.layout.node(id).name));
     for name in &down {
         let risk = format!(
             "{name} is down; until all seats of group {} have run together, changes to several files need most of them",
@@ -399,7 +410,7 @@ async fn await_ready(client: &Client, spared: Spared<'_>, patience: Duration) ->
                     "{name} is not ready yet; see `ogv cluster status`, then run this again to go on"
                 );
             }
-            Some(_) => sleep(Duration::from_millis(200)).await,
+            Some(_) => sleep(POLL).await,
         }
     }
 }

@@ -4,7 +4,7 @@
 
 Five scripts ended with landed changes in conflicts, although no pack was lost. In each, seats ran for some seconds on disks that lacked the newest packs: snapshots, or mount points.
 They found an attempt with no `Publish`, and voided it. Then a copy or a volume brought the `Publish`. The store knew that the disks might be old, but told only clients that asked for `latest`.
-The simulator had missed it, as it never took data from a group of one seat, nor from two seats at once.
+The simulator had missed it, as it never took data from a group of one seat, nor from two seats at once. Its new runs, in `comebacks.rs`, fail 12 of 16 seeds on the code before this.
 
 ## The rule
 

@@ -39,6 +39,8 @@ The tally was a late addition. Without it, an older script that empties a region
 - A group that loses most of its disks at once, with their machines, waits for `--new-disk`. Under 0.6 it wrote on.
 - So does a group with two unmarked disks after a loss of power. Its alarm has been up since the second was put in.
 - After all seats' machines have restarted, whole changes need one copy. With `regional` placement, the first region lands none until a partition has healed.
+- An attempt that such a restart has interrupted stays pending until every copy is back, and its files take no whole change. A tester met that at once, with one region down and the first rebooted, so an alarm now names the copy.
+  To go by one copy after some time would end the wait, and void a landed change whenever that copy was the one behind.
 - A sound group pays nothing for an edit.
 
 ## What is left

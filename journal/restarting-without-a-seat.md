@@ -49,6 +49,7 @@ The store's random faults run a second time with memories that stay, beside empt
 
 - A tally cannot know of a run on another machine. If the first machine returns with its memory and its disk, and no seat that met that run is up, it resumes.
   It and its peer then see just what they would after a pause, so no rule of theirs can tell. A process that was only paused has the same hole, with no tally. So a replaced machine must stay off.
+  To have no new process vote before it has met every seat would close it, and would stop all writes after a reboot beside a missing seat. `replaced-machine-that-returns-vouches-for-no-old-disk.py` shows it, and stays marked.
 - A tally has no checksum. One that is cut short by hand vouches for too much.
 - After a reboot or a loss of power, or in a new container, there is no tally. Whole changes are then refused until the third seat or its replacement runs, for the reasons above.
 - A seat that resumes casts no vote on layouts until it has met its group, so its node still shows `recovering`. Its promises are in no tally.

@@ -108,6 +108,7 @@ impl World {
         self.cut_all_power()?;
         let mut unmount = |&node: &NodeId| std::mem::replace(&mut self.machine(node).disk, unmarked_disk(0));
         let volumes = Vec::from_iter(late.iter().map(&mut unmount));
+        self.hides_packs = true;
         self.mend()?;
         self.run_for(ALONE);
         self.tell("their volumes are mounted");
@@ -115,6 +116,7 @@ impl World {
             self.cut_power(node)?;
             self.machine(node).disk = volume;
         }
+        self.hides_packs = false;
         self.mend()?;
         self.run_for(ALONE);
         Ok(())

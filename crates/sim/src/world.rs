@@ -58,6 +58,8 @@ pub struct World {
     /// The regions whose nodes start on the next release.
     pub upgraded: BTreeSet<usize>,
     pub marking: Marking,
+    /// Saved packs are on volumes that are not mounted, so views may rightly say that they miss some.
+    pub hides_packs: bool,
     pub sound_disk: DiskFaults,
     pub history: Arc<Mutex<History>>,
     pub story: Vec<String>,
@@ -161,6 +163,7 @@ impl World {
             tuning,
             upgraded: BTreeSet::new(),
             marking: Marking::default(),
+            hides_packs: false,
             sound_disk: DiskFaults {
                 slowest_sync: Duration::from_millis(slowest_sync),
                 ..DiskFaults::default()
@@ -289,7 +292,9 @@ impl World {
         if !self.machine(node).had_disk_trouble
             && let Some(status) = self.status(node)
         {
-            let is_about_view = |alarm: &&String| alarm.contains("view");
+            let is_about_view = |alarm: &&String| {
+                alarm.contains("view") && !(self.hides_packs && alarm.starts_with("no holder within reach"))
+            };
             if let Some(alarm) = status.alarms.iter().find(is_about_view) {
                 bail!("Same: node {} has a sound disk, and yet {alarm}", node.0);
             }

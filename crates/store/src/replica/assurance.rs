@@ -4,6 +4,7 @@
 //! have it. Whatever is decided without such packs can contradict them, so until that is ruled out the group speaks for
 //! the past only with a [`Doubt`].
 
+use ogv_core::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::Replica;
@@ -33,6 +34,15 @@ impl Replica {
     /// How sure this seat is to have all that it has signed before its start.
     pub fn assurance(&self) -> Assurance {
         if self.is_ready_witness() && self.trusts_the_disks() { self.assurance } else { Assurance::None }
+    }
+
+    /// The copies that this seat must yet hear to be fully assured, once it has heard one.
+    pub fn awaited_copies(&self) -> Vec<NodeId> {
+        let unheard = self.links.iter().filter(|link| !link.seated && !self.has_all_of(link));
+        unheard
+            .filter(|_| self.is_seated() && self.assurance == Assurance::OneCopy)
+            .map(|link| link.node)
+            .collect()
     }
 
     pub(super) fn doubt_about_disks(&self) -> Option<Doubt> {

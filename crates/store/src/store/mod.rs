@@ -350,6 +350,11 @@ impl Store {
         self.state.lock().seat().map_or(Assurance::None, |(_, it)| it.assurance())
     }
 
+    /// The copies without which this node's seat ends no attempt, as one may have more of what it has signed.
+    pub fn awaited_copies(&self) -> Vec<NodeId> {
+        self.state.lock().seat().map(|(_, it)| it.awaited_copies()).unwrap_or_default()
+    }
+
     /// Whether a copy that this node keeps still lacks what was acknowledged before it started.
     pub fn has_copy_behind(&self) -> bool {
         self.state.lock().replicas.values().any(|it| it.is_copy_behind(self.started.elapsed()))

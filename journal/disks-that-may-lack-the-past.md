@@ -17,6 +17,7 @@ A group speaks for the past only as far as it can prove. The store has two facts
 | It has its share | Its disk lasts, or it has all that its tally lists, or it has copied from all other seats, which have theirs | Its word is `recovering`. If most seats are so, the group takes no writes, answers are incomplete, and looks fail. |
 
 The one seat of a group whose writes wait for another region needs every copy for the first row too. A write there may be on just one copy, and one old disk is within the promises.
+A blank copy is enough for looks, though not for complete answers. The first form of this rule did not count it, and a tester found that a new cluster landed no whole change until its last region had started.
 No message between stores has changed, so 0.6 takes part as before.
 
 ## Options

@@ -6,8 +6,8 @@ Area: Backups
 
 **Cause.** A restore put an empty mark in each data directory, and the move put that over the admin's. A group that had got no stream then had nothing to show that it had begun.
 
-**Fix.** A restore notes in each catalog that the disk is level with its groups, and writes no mark for a planned cluster.
+**Fix.** A restore notes in each catalog that the disk is level with its groups, and writes no mark for a planned cluster. A disk with a catalog has not begun empty, so a restored leaf lasts too. The first fix missed that, and a second tester found it.
 
 **Test.** `checks/bugs/tests/backups/restored-data-moved-onto-a-marked-disk-starts.py`.
 
-**Cost.** The leaves of a restored cluster need `--new-disk` before they get seats, like any others.
+**Cost.** None.

@@ -52,6 +52,11 @@ impl Catalog {
         Ok(())
     }
 
+    /// A restore leaves one even on the disk of a node that is in no group.
+    pub fn is_on(disk: &dyn Disk) -> Result<bool> {
+        Ok(disk.read(NAME)?.is_some())
+    }
+
     /// This must be on an empty disk before any pack is.
     pub fn note_empty_beginning(disk: &dyn Disk) -> Result<()> {
         write(disk, BEGAN_EMPTY, &Some(BTreeSet::<u16>::new()))

@@ -19,7 +19,8 @@ const NAME: &str = "tally";
 const FORMAT: u64 = 1;
 const PAIR: usize = 16;
 const HEAD: usize = 2;
-const ASSURANCES: [Assurance; 3] = [Assurance::None, Assurance::OneCopy, Assurance::Full];
+const ASSURANCES: [Assurance; 4] =
+    [Assurance::None, Assurance::BlankCopy, Assurance::OneCopy, Assurance::Full];
 
 /// What the last process of this node has left.
 pub struct Left {

@@ -164,8 +164,8 @@ pub const AWAIT_EARLIER_COPY: &str =
 pub fn no_home() -> crate::Error {
     crate::error!(
         NoMajority,
-        "the cluster's home region is out of reach, or a seat that must be heard is, and every change to several files, move and delete needs it";
-        "try again once it is back, or edit one file at a time. An admin must start or replace the nodes that `ogv cluster status` shows as down"
+        "the cluster's home region is out of reach, or a disk that must be heard is, and every change to several files, move and delete needs it";
+        "try again once it is back, or edit one file at a time. An admin must start or replace the nodes that `ogv cluster status` shows as down, or heed its alarms"
     )
 }
 

@@ -15,6 +15,8 @@ use super::link::Link;
 pub enum Assurance {
     #[default]
     None,
+    /// It is, or has heard, a copy that has never been level with the group. As a rule the group is new.
+    BlankCopy,
     /// It has all that one copy had. Another may have more.
     OneCopy,
     /// It has all that any holder had when the seats last started together.
@@ -26,6 +28,8 @@ pub enum Assurance {
 pub enum Doubt {
     /// A seat has stalled in publishing, and one that gives no word may have voted for that.
     Publication,
+    /// Only a blank copy has spoken for the seats' disks.
+    BlankCopy,
     OldDisks,
     MountPoints,
 }
@@ -40,7 +44,7 @@ impl Replica {
     pub fn awaited_copies(&self) -> Vec<NodeId> {
         let unheard = self.links.iter().filter(|link| !link.seated && !self.has_all_of(link));
         unheard
-            .filter(|_| self.is_seated() && self.assurance == Assurance::OneCopy)
+            .filter(|_| self.is_seated() && (Assurance::BlankCopy..Assurance::Full).contains(&self.assurance))
             .map(|link| link.node)
             .collect()
     }
@@ -49,7 +53,8 @@ impl Replica {
         match () {
             () if self.is_closed => None,
             () if self.seats_without_share(|_| true) >= self.majority => Some(Doubt::MountPoints),
-            () => (!self.trusts_the_disks()).then_some(Doubt::OldDisks),
+            () if !self.trusts_the_disks() => Some(Doubt::OldDisks),
+            () => (self.assurance == Assurance::BlankCopy).then_some(Doubt::BlankCopy),
         }
     }
 
@@ -58,7 +63,7 @@ impl Replica {
         match self.seats == 1 && self.awaits_abroad {
             true if self.is_seated() => self.assurance == Assurance::Full,
             true => self.links[0].witnesses.is_assured(),
-            false => self.assurance >= Assurance::OneCopy,
+            false => self.assurance > Assurance::None,
         }
     }
 
@@ -79,6 +84,8 @@ impl Replica {
             || copies().any(|link| self.has_all_of(link) && knows(link))
         {
             self.assurance = Assurance::OneCopy;
+        } else if copies().any(|link| self.has_all_of(link)) {
+            self.assurance = self.assurance.max(Assurance::BlankCopy);
         }
     }
 

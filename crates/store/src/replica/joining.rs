@@ -231,7 +231,11 @@ impl Replica {
     pub(super) fn review_standing(&mut self) {
         self.review_founding();
         // A copy that is not blank assures others, and itself after a restart.
-        if self.is_blank && !self.is_seated() && self.assurance > Assurance::None && self.has_been_current() {
+        if self.is_blank
+            && !self.is_seated()
+            && self.assurance >= Assurance::OneCopy
+            && self.has_been_current()
+        {
             self.end_blankness();
         }
         if self.standing.ready || self.is_fenced() || !self.is_seated() {

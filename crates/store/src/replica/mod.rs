@@ -213,8 +213,9 @@ impl Replica {
             awaits_catalog: false,
             assurance: match me < group.seats.len() {
                 true if group.copies.is_empty() => Assurance::Full,
-                false if !incarnations.is_empty() => Assurance::OneCopy,
-                _ => Assurance::None,
+                true => Assurance::None,
+                false if incarnations.is_empty() => Assurance::BlankCopy,
+                false => Assurance::OneCopy,
             },
             awaits_abroad: false,
             has_its_share: !is_provisional,

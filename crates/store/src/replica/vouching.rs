@@ -155,7 +155,7 @@ impl Replica {
             // A lone seat that starts on an old disk has nobody to tell it that it has had its last word.
             Health::Ready
                 if self.is_retired
-                    && self.assurance > Assurance::None
+                    && self.assurance >= Assurance::OneCopy
                     && self.seats > 1
                     && self.unsaved_packs() == 0 =>
             {

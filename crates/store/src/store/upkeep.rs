@@ -96,7 +96,7 @@ impl Store {
         for stream in Log::list(&*self.disk)? {
             catalog.streams.entry(stream).or_default();
         }
-        let is_empty = catalog.streams.is_empty() && catalog.incarnations.values().all(Vec::is_empty);
+        let is_empty = catalog.streams.is_empty() && !Catalog::is_on(&*self.disk)?;
         if is_empty && catalog.began_empty.is_none() {
             let disk = self.disk.clone();
             blocking(move || Catalog::note_empty_beginning(&*disk)).await?;

@@ -34,6 +34,8 @@ pub struct Group {
     pub goes_far: bool,
     /// How current the known packs are.
     pub as_of: AsOf<Instant>,
+    /// Since when its word has been too doubtful for a look.
+    pub doubted_since: Option<Instant>,
     /// Its silence until then says nothing, as this process was not running.
     pub excused: Option<Instant>,
 }

@@ -23,7 +23,7 @@ pub use glances::Glimpse;
 use group::{Group, Reader};
 use link::{Link, Peer};
 use ogv_core::{Cut, NodeId, Position, Result, ShardSet};
-use ogv_store::AsOf;
+use ogv_store::{AsOf, Doubt};
 pub use rounds::{Latest, Wait};
 use tokio::time::Instant;
 use writes::Write;
@@ -335,6 +335,8 @@ impl Machine {
         });
         let before = group.as_of;
         group.as_of.join(as_of);
+        let is_doubted = group.as_of.doubt >= Some(Doubt::OldDisks);
+        group.doubted_since = is_doubted.then(|| group.doubted_since.unwrap_or(self.now));
         for reader in group.readers.keys() {
             if let Reader::Link(link) = reader
                 && let Some(link) = self.links.get_mut(link)

@@ -129,6 +129,15 @@ impl Machine {
         if self.thawed.elapsed() < time { Vec::new() } else { self.unheard_for(time) }
     }
 
+    /// The groups that are heard, and whose disks have been in doubt for so long.
+    pub fn doubted_for(&self, time: Duration) -> Vec<usize> {
+        let is_doubted = |&group: &usize| {
+            let Group { doubted_since, as_of, .. } = &self.groups[group];
+            doubted_since.zip(as_of.acknowledged).is_some_and(|(since, heard)| heard >= since + time)
+        };
+        (0..self.routes.groups.len()).filter(is_doubted).collect()
+    }
+
     /// Whether a caller that began to wait at `began`, for all that was acknowledged `before`, is to be answered.
     pub fn is_answer_due(&self, before: Instant, began: Instant, wait: Wait) -> bool {
         let is_done = |group: &Group| {

@@ -104,7 +104,9 @@ impl Claims {
             if self.is_home_lost(layout).await {
                 return refusal();
             }
-        } else if may_drive && self.feeds.has_stalled_group(GROUP_STALLED) {
+        }
+        let is_needed = |group| layout.home().is_none() || has_claims(layout, group);
+        if may_drive && self.feeds.stalled_groups(GROUP_STALLED).into_iter().any(is_needed) {
             return refusal();
         }
         let is_at_home = layout.is_at_home(peers.me);

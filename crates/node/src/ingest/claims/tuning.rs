@@ -29,7 +29,7 @@ pub const WITNESS_PAUSE: Duration = Duration::from_millis(100);
 pub const ASKING: Duration = Duration::from_millis(900);
 /// A group of the home region that has been unheard for so long is out of reach.
 pub const HOME_LOST: Duration = Duration::from_secs(3);
-/// The same for a group that waits for one seat, with `global` placement. Seats that start together meet well within this.
+/// The same for a group that waits for one holder, or for an admin. Seats that start together meet well within this.
 pub const GROUP_STALLED: Duration = Duration::from_secs(10);
 /// A seat that has failed a call which was passed to it is asked last for so long.
 pub const SEAT_REST: Duration = Duration::from_secs(10);

@@ -14,6 +14,8 @@ Their disks are now just as if the middle step had never been. If two seats may 
 |---|---|
 | Trust a disk that has all that the other seat remembers of it | The other seat may have been down or behind, as B is above. |
 | A note of a clean stop | It is in the copy too. And a node is usually killed. |
+| Such a note in the node's folder | It outlives a reboot, but goes back with a snapshot of the whole machine. To keep the tally there would also take a second sync before each vote. |
+| An admin's word that a disk is current | Not built. It would need no third machine, but it is a new command, and a wrong word gives two published rivals. |
 | Ask the views of other groups' nodes | A pack is acknowledged before they have it, and three nodes have no others. |
 | Inode numbers and times of change | A snapshot of the file system keeps them. |
 | Four seats, with a majority of three | It is the known cure for one old disk beside one dead seat. Every write would wait for the farthest of three regions. |
@@ -28,6 +30,8 @@ Let B run throughout, let C fall silent, and let A reboot. B last heard from A's
 
 B's having been current does not part them, as the change came after its last word from A. It would take a promise from A, made to B in advance, to vote for nothing of C's before it has told B.
 That is a lease. It needs a new message between stores, which no node may send before a new feature level, and A and C would then wait out the lease whenever B fails. It would not help if B had rebooted too.
+
+So this is open, and not impossible. Story 2 also takes two faults, an old disk and a stopped seat. To give no wrong answer then is a choice: a stopped node may cost time, and never a right answer.
 
 ## What was built
 
@@ -51,5 +55,6 @@ The store's random faults run a second time with memories that stay, beside empt
   It and its peer then see just what they would after a pause, so no rule of theirs can tell. A process that was only paused has the same hole, with no tally. So a replaced machine must stay off.
   To have no new process vote before it has met every seat would close it, and would stop all writes after a reboot beside a missing seat. `replaced-machine-that-returns-vouches-for-no-old-disk.py` shows it, and stays marked.
 - A tally has no checksum. One that is cut short by hand vouches for too much.
-- After a reboot or a loss of power, or in a new container, there is no tally. Whole changes are then refused until the third seat or its replacement runs, for the reasons above.
+- A snapshot of a virtual machine with its memory takes the tally back too, and is like a pause that has forgotten its end.
+- After a reboot or a loss of power, in a new container, or with a read-only folder, there is no tally. Whole changes are then refused until the third seat or its replacement runs, for the reasons above.
 - A seat that resumes casts no vote on layouts until it has met its group, so its node still shows `recovering`. Its promises are in no tally.

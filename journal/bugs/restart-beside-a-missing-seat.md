@@ -6,7 +6,7 @@ Area: Whole changes
 
 **Cause.** A seat that has restarted may be on an old disk, so its word counted only together with all the others'.
 
-**Fix.** A seat whose machine has stayed up [resumes](../restarting-without-a-seat.md). After a reboot it cannot, and that page has the proof. Then, once the group has been unheard for 10 s, a whole change is refused before it is saved, with the admin's step.
+**Fix.** A seat whose machine has stayed up [resumes](../restarting-without-a-seat.md). After a reboot it cannot, and that page says why, and what a cure would cost. Then, once the group has been unheard for 10 s, a whole change is refused before it is saved, with the admin's step.
 
 **Test.** In `checks/bugs/tests/whole`: `changes-land-after-a-restart-while-a-seat-is-down.py` and `change-is-refused-at-once-after-a-reboot-while-a-seat-is-down.py`. `changes-land-after-a-reboot-while-a-seat-is-down.py` stays marked.
 

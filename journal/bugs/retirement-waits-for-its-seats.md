@@ -6,8 +6,8 @@ Area: The feed and the layout
 
 **Cause.** A group closes on the last word of every seat. To close on a majority gives wrong answers.
 
-**Fix.** `cluster retire` refuses while a seat is down. `--force` is for a disk that is filling meanwhile. The nodes' own retiring already needs every seat's load.
+**Fix.** `cluster retire` refuses while a seat is down. `--force` is for a disk that is filling meanwhile. A seat that is behind only gets a warning, since a full disk is the usual reason to retire. The nodes' own retiring already needs every seat's load.
 
-**Test.** `checks/bugs/tests/feed/retirement-waits-for-a-seat-that-is-down.py`.
+**Test.** `checks/bugs/tests/feed/retirement-waits-for-a-seat-that-is-down.py` and `retirement-tells-of-a-seat-that-is-full.py`.
 
 **Cost.** The seat must be started or replaced first.

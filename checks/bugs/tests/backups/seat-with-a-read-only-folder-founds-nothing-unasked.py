@@ -20,6 +20,7 @@ for node in c.names:
     put(f"{folder(node)}/node.log", "")
     put(f"{node}.log", "")
     cli("node", folder(node), "--data", volume(node), "--new-disk")
+    os.remove(f"{folder(node)}/new-disk")  # A read-only folder of 0.6 has no record of the mark.
     c.process[node] = None  # So the first start runs no `--new-disk`, which needs to write the folder.
     mount("--bind", "-o", "ro", folder(node), folder(node))
     atexit.register(subprocess.run, ["umount", "-l", folder(node)])

@@ -1,6 +1,6 @@
 # Known issue: If one seat is down and the machine or container of another restarts, changes to several files are refused, though a majority is up. Start or replace the first. [crash or hang]
 """One seat is down, and the machine of another is rebooted, so that it has no tally. journal/restarting-without-a-seat.md shows why
-no node can tell this from a disk that was put back.
+today's messages cannot tell this from a disk that was put back, and what would.
 Wrong: no change to two files lands. Right: it does. CONTROL=1 keeps the machine's memory."""
 
 from storelab import *

@@ -295,6 +295,16 @@ mod tests {
     }
 
     #[test]
+    fn a_retirement_seats_no_node_that_could_not_begin_a_group() {
+        let mut layout = region_of(12);
+        let (groups, mut loads) = (layout.groups.len(), loads(&layout, 0.0, 0.0));
+        loads.values_mut().for_each(|load| (load.free, load.may_be_seated) = (12, false));
+        loads.insert(layout.groups[1].seats[2], Load { used: 21, free: 4, ..Load::default() });
+        retire_filling(&mut layout, &loads);
+        assert!(layout.groups[1].retired && layout.groups.len() == groups);
+    }
+
+    #[test]
     fn a_group_is_retired_only_if_its_own_data_fills_a_disk_and_another_has_room() {
         for (used, free, others_free, is_retired) in
             [(21, 4, 12, true), (19, 6, 20, false), (21, 4, 5, false), (1, 1, 12, false)]

@@ -55,14 +55,14 @@ fn doubts(group: &Group) -> Vec<Option<Doubt>> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn seats_that_begin_empty_together_take_no_write_and_are_doubted_until_they_are_marked() {
+async fn seats_that_begin_empty_together_take_no_write_and_are_doubted_until_they_are_marked_or_mounted() {
     let shapes =
         [(3, 0, &[0, 1][..]), (3, 1, &[0, 1, 2]), (3, 2, &[0, 1, 2, 3]), (2, 1, &[0, 1]), (1, 1, &[0])];
-    for (seats, copies, late) in shapes {
+    for ((seats, copies, late), is_mounted) in shapes.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let mut group = Group::new(1, seats, copies).await;
-        group.save(0, 3).await;
+        let saved = group.save(0, 3).await;
         group.settle().await;
-        start_unmounted(&mut group, late).await;
+        let volumes = start_unmounted(&mut group, late).await;
         for _ in 0..2 {
             sleep(Duration::from_secs(5)).await;
             assert!(doubts(&group).iter().all(|it| *it == Some(Doubt::MountPoints)), "{late:?}");
@@ -71,9 +71,15 @@ async fn seats_that_begin_empty_together_take_no_write_and_are_doubted_until_the
             late.iter().for_each(|&node| drop(group.stop(node)));
             late.iter().for_each(|&node| group.start(node));
         }
-        late.iter().for_each(|&node| group.store(node).note_new_disk());
+        if is_mounted {
+            group.not_called_new.clear();
+            late.iter().zip(volumes).for_each(|(&node, volume)| drop(group.restart_on(node, volume)));
+        } else {
+            late.iter().for_each(|&node| group.store(node).note_new_disk());
+        }
         assert!(takes_writes(&group).await);
         assert!(doubts(&group).iter().all(Option::is_none), "{late:?}");
+        group.assert_holds(0, [saved]).await;
     }
 }
 
@@ -207,8 +213,9 @@ async fn one_unmarked_disk_leaves_its_group_able_to_lose_any_seat() {
 
 #[tokio::test(start_paused = true)]
 async fn an_unmarked_copy_that_starts_alone_has_what_a_lasting_disk_has_and_no_more() {
-    for late in [&[3][..], &[0, 3], &[0, 1, 3]] {
-        let mut group = Group::with_memories(5, 3, 1, true).await;
+    // Most seats write on empty disks only if their machines remember what the volumes have.
+    for (late, has_memories) in [(&[3][..], false), (&[0, 3], false), (&[0, 1, 3], true)] {
+        let mut group = Group::with_memories(5, 3, 1, has_memories).await;
         group.save(0, 3).await;
         group.settle().await;
         start_unmounted(&mut group, late).await;

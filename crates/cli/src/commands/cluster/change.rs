@@ -232,6 +232,15 @@ pub async fn retire(args: Retire, cx: &Context) -> Result<()> {
         }
         output::warn(&risk);
     }
+    // A full disk keeps a seat so, and is the usual reason to retire.
+    let is_behind = |it: &&NodeStatus| matches!(it.health, Health::Starting | Health::Recovering);
+    for status in statuses.iter().filter(|it| group.seats.contains(&it.node)).filter(is_behind) {
+        output::warn(&format!(
+            "{} is not ready; until it has caught up, changes to several files need most seats of group {}",
+            old.layout.node(status.node).name,
+            args.group
+        ));
+    }
     let layout = change(&client, Force::default(), |layout| {
         layout.groups[args.group].retired = true;
         marks::open_groups(layout, &statuses, |_| true);

@@ -48,3 +48,16 @@ The tally was a late addition. Without it, an older script that empties a region
 
 - Mounting a volume puts an older disk back. If one seat does that while another starts on its mount point, the group has two faults, and may answer wrongly.
 - A seat that comes back with a disk which had been replaced may bring a `Publish` that was never saved. Its attempt may have been voided meanwhile. Nobody was told that it had landed.
+
+## Tests that changed
+
+The tester of these fixes, who had not written them, read each. They asked for the mends in the last column, which nobody has read since.
+
+| Test | Change | Mend |
+|---|---|---|
+| `seat-with-a-read-only-folder-founds-nothing-unasked.py` | It marks before the folder is read-only | The folder has no record of the mark, as before |
+| Two scripts that retire a group beside a dead seat | `--force`. A new script has the refusal. | |
+| Two tests of `founding.rs`, and the story of late volumes | Seats that write on mount points have tallies, or start in turn. A new test has the others refuse. | That one also mounts the volumes. Shapes that need no tally have none. |
+| The history check | The first wiped node is never marked, and other disks that are put back are | Not made: to leave more of those unmarked |
+
+The simulator's check for alarms about views also matched the true alarm about missing packs, and failed one seed of the new runs. It now lets that alarm pass while volumes are unmounted. Nobody else has read that.

@@ -14,9 +14,10 @@ And every file and line got a new id, which broke keeps, picks, syncs and `remak
 | Further work for an amend too | The dropped commit would still count as open on the branch, and could not be pushed elsewhere |
 | **Further work for a descendant, made on the earlier pushes as they lie on its base** | Chosen |
 
-The helper lays the pushes that are its ancestors over the new base, in memory, and takes the difference from that tree to its tip. If they do not fit there, it replaces them.
+The helper lays the pushes that are its ancestors over the new base, in memory, and takes the difference from that tree to its tip. If the result has a conflict there, it replaces them.
 A push that changes nothing still saves an empty work, as only its label says which commit the branch has.
-A file that is back as the base has it gives up its earlier edits. Written anew, it would take its lines from their authors, and still need the review of its path.
+Some files give up their earlier edits, and are made from the base: one that does not fit there, one that has a conflict and changes, and one that gets back a line of the base.
+The first version did that only for a file that was wholly back. A reverted line then had the pusher as its author, and still clashed with main.
 
 ## Closing comes last
 

@@ -10,4 +10,4 @@ Area: Git
 
 **Test.** `checks/bugs/tests/branches/kept-delete-takes-a-file-that-was-pushed-again.py`, `checks/bugs/tests/branches/kept-move-doubles-no-file-that-was-pushed-again.py`, `checks/bugs/tests/git/picked-entry-is-not-doubled-by-a-later-push.py`, `checks/bugs/tests/copies/sync-keeps-a-local-delete-of-a-file-that-was-pushed-again.py`, `checks/bugs/tests/branches/remake-follows-a-file-that-was-pushed-again.py`, `checks/bugs/tests/git/later-pushes-give-a-branch-gits-tree.py`.
 
-**Cost.** A branch has a work for each push. A line that one push changes and the next changes back gets the pusher as its author, unless the whole file is as it was.
+**Cost.** A branch has a work for each push. A file in which a push reverts a line or mends a conflict keeps its id, but its pushed lines get new ones.

@@ -1,6 +1,6 @@
 """Bob edits, moves, deletes, reverts, amends, merges and rebases at random, and pushes each step to one branch, while main changes.
-Right: the branch has his tree after each push, with no conflict, and main has it after the merge. A plain push closes no
-work. A file that he has reverted keeps its authors. SEED chooses another run, and STEPS its length."""
+Right: the branch has his tree after each push, with no conflict, and main has it after the merge. A push of plain commits
+closes no work. SEED chooses another run, and STEPS its length."""
 
 import random
 
@@ -13,7 +13,7 @@ works = lambda: {it.op for it in ada.on("fix").log(limit=1000)}
 
 
 def change(step):
-    path = dice.choice([it for it in bob("ls-files").split() if it != "m"] or [None])
+    path = dice.choice([it for it in bob("ls-files").split() if "/" in it] or [None])
     act = dice.choice(["edit"] * 3 + ["add", "add", "move", "folder", "delete", "mode", "restore", "none"]) if path else "add"
     if act == "edit":
         lines = (bob.dir / path).read_text().splitlines(True)
@@ -43,17 +43,18 @@ def has_his_tree(repo):
     return {it.path: (it.data, it.mode == "executable") for it in repo.checkout()} == wanted
 
 
-old = (bob.dir / "a/x").read_text()
-bob.commit({"a/x": old.replace("<ax4>", "bob"), "new": "1\n"}), bob.push("HEAD:fix")
-bob.commit({"a/x": old}), bob.push("HEAD:fix")
-expect({it["author"] for it in cli("blame", "a/x", "--branch", "fix")["lines"]} == {"ada"})
-bob("rm", "-q", "new"), bob.commit({}), bob.push("HEAD:fix")
-
+bob.commit({"first": "1\n"}), bob.push("HEAD:fix")
 for step in range(STEPS):
     act, before = dice.choice(["commit"] * 8 + ["revert", "amend", "merge", "merge", "rebase"]), works()
     if act in ("merge", "rebase"):
-        ada.land(ada.read("m").append(f"{step}\n"), message="Main"), export(), bob("fetch", "-q")
-        bob(act, "-q", "origin/main")
+        file = ada.read(dice.choice(["a/x", "b/y"]) if act == "merge" else "m")
+        lines = file.text.splitlines(True)
+        lines[dice.randrange(len(lines))] = f"ada-{step}\n"
+        ada.land(file.write("".join(lines)), message="Main"), export(), bob("fetch", "-q")
+        if bob.run(act, "-q", *["-Xtheirs"] * (act == "rebase"), "origin/main")[0]:
+            if act == "rebase":
+                bob("rebase", "--abort"), bob.run("merge", "origin/main")
+            bob.commit({}, "--allow-empty")  # With its markers.
     elif act == "revert" and bob("rev-list", "--no-merges", "HEAD^!", "^origin/main"):
         bob("revert", "-n", "HEAD"), bob("commit", "-qm", "Revert", "--allow-empty")
     else:
@@ -64,6 +65,6 @@ for step in range(STEPS):
     said = bob.push(*["--force-with-lease"] * (act in ("amend", "rebase")), "HEAD:fix")
     expect(has_his_tree(ada.on("fix")) and "conflict" not in said, step, act, said, tree(ada.on("fix")), bob("ls-files"))
     expect(not cli("branch", "fix")["needs"], step, act, cli("branch", "fix"))
-    expect(act in ("amend", "rebase") or before <= works(), step, act)
+    expect(act in ("amend", "rebase", "merge") or before <= works(), step, act)
 bob.commit({"last": "1\n"}), bob.push("HEAD:fix"), cli("submit", "fix")
 verdict(has_his_tree(ada))

@@ -1,6 +1,6 @@
 //! Turns the difference between a tree of ogv's and a pushed one into changes to that tree's files.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -11,6 +11,7 @@ use ogv_core::api::Target;
 use ogv_core::{Code, Entry, FileView, Hash, NoteSet, RepoPath, Result, Wanted, fail};
 use ogv_edit::{Sketch, directory_moves, pair_moves};
 
+use super::further::{Earlier, Footing};
 use super::history::{Base, short};
 use super::local::Local;
 use crate::lfs;
@@ -29,32 +30,16 @@ pub struct Trees<'a> {
 }
 
 impl Trees<'_> {
-    /// What turns `pushed` into the tip. That is `then` with the pushes that this one goes on from, if there are any.
-    pub async fn changes(&self, pushed: Option<&Snapshot>) -> Result<FromBase> {
-        let (local, start, mut changes) = (self.local, pushed.unwrap_or(self.then), FromBase::default());
+    /// What turns the base into the tip, or the base with the `earlier` pushes.
+    pub async fn changes(&self, earlier: Option<&Earlier>) -> Result<FromBase> {
+        let (local, start) = (self.local, earlier.map_or(self.then, |it| &it.tree));
         let mut paths = local.changes(self.base.commit.tree, self.tip)?;
-        let mut touched = BTreeSet::new();
-        if let Some(pushed) = pushed {
-            let (changed, at) =
-                (pushed.changed_from(self.then, RepoPath::default()).await?, pushed.branch_at().await?);
-            let own = |file| Vec::from_iter(at.branch().edits(file).map(|it| it.id));
-            let taken = BTreeSet::from_iter(
-                changed.iter().filter(|it| it.before != it.after).flat_map(|it| &it.after).map(|it| &it.path),
-            );
-            let is_alone =
-                self.base.branch.is_none() && at.laid().await?.1.views().all(|it| !it.last_entry.is_note());
-            for file in &changed {
-                let ends = file.before.iter().chain(&file.after).map(|it| &it.path);
-                // Written anew, the lines of a file that is as it was would get another author.
-                let is_back = file.before.as_ref().is_some_and(|old| !taken.contains(&old.path))
-                    && ends.clone().all(|path| !paths.contains_key(path));
-                if is_alone && is_back {
-                    changes.given_up.insert(file.file, own(file.file));
-                } else {
-                    touched.extend(ends.cloned());
-                }
-            }
-        }
+        let Footing { touched, given_up } = match earlier {
+            Some(earlier) => self.footing(earlier).await?,
+            None => Footing::default(),
+        };
+        // With no edit, further work still says which commit the branch has now.
+        let mut changes = FromBase { given_up, is_needed: earlier.is_some(), ..FromBase::default() };
         for path in &touched {
             if !paths.contains_key(path) {
                 let same = local.file(self.tip, path)?;
@@ -96,7 +81,7 @@ impl Trees<'_> {
         Ok(changes)
     }
 
-    fn is_same(&self, view: &FileView, old: &Version) -> Result<bool> {
+    pub(super) fn is_same(&self, view: &FileView, old: &Version) -> Result<bool> {
         let has_same_bytes = match &view.lines.blob {
             Some(blob) => Hash::of(&self.local.object(old.blob)?) == blob.hash,
             None => {

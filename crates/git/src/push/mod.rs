@@ -11,6 +11,7 @@ macro_rules! fail_with {
 }
 
 mod changes;
+mod further;
 mod history;
 mod leases;
 mod local;

@@ -3,7 +3,7 @@
 //! The new work is always saved first, so whatever stops a push leaves the last one on its branch. Until the rest is done,
 //! no merge takes the two.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use gix::ObjectId;
 use ogv_client::{BranchAt, Client, MAIN};
@@ -13,6 +13,7 @@ use ogv_edit::Sealed;
 use ogv_lay::push_before;
 
 use super::changes::Trees;
+use super::further::Earlier;
 use super::history::{Base, History, short};
 use super::pulls::{Landing, refuse_wrong_merges};
 use super::repeats::{self, Entries};
@@ -89,8 +90,7 @@ impl Pusher<'_> {
 
         let landed = BTreeSet::from_iter(earlier.landed.into_keys());
         let work = self.sign(&at, &then, &history, &mut plan, &landed, push.from).await?;
-        let new =
-            Vec::from_iter(work.iter().flat_map(Sealed::operations).filter(|it| it.op.work().is_some()));
+        let new = works_of(&work);
         // A push to main may be the repeat of one that was cut short before its last check.
         let unchecked = plan.line.iter().filter(|_| is_main).flat_map(|it| &it.works).map(|it| &**it);
         let checked = Vec::from_iter(new.iter().copied().chain(unchecked).filter(|_| !is_line));
@@ -245,7 +245,7 @@ impl Pusher<'_> {
         }
     }
 
-    /// The work, unless the branch has all of it. If the plan's line does not fit the base, the push replaces that too.
+    /// The work, unless the branch has all of it. If it cannot be made to fit on the plan's line, the push replaces that too.
     async fn sign(
         &self,
         at: &BranchAt,
@@ -260,31 +260,35 @@ impl Pusher<'_> {
         }
         let trees =
             Trees { local: self.local, base: &history.base, then, tip: self.local.commit(history.tip)?.tree };
-        let mut further = None;
-        if !plan.line.is_empty() {
-            let pushed = at.with_just(then, &(&ids(&plan.kept) | &ids(&plan.line)), &[]);
-            if pushed.branch_at().await?.contested().await?.is_empty() {
-                further = match trees.changes(Some(&pushed)).await {
-                    Err(cause) if cause.code == Code::Invalid => None,
-                    changes => Some(changes?),
-                };
-            }
-        }
-        let mut changes = match further {
-            // Even with no edit, it says which commit the branch has now.
-            Some(changes) => ogv_client::FromBase { is_needed: true, ..changes },
-            None => {
-                plan.replaced.append(&mut plan.line);
-                trees.changes(None).await?
-            }
+        let sign = async |plan: &Plan, earlier: Option<&Earlier>| {
+            let mut changes = trees.changes(earlier).await?;
+            changes.replaced = plan.replaced.iter().flat_map(|it| it.works.clone()).collect();
+            let sent = landed.iter().copied().chain(plan.line.iter().filter_map(|it| it.tip)).collect();
+            let mut labels = self.labels.clone();
+            labels.extend(plan.labels().chain(history.labels(&sent)).chain(repeats::picked(history)));
+            labels.insert(BRANCH.into(), at.name().into());
+            self.client
+                .with_labels(labels)
+                .sign_from_base(at, from, then, changes, &history.message(&sent))
+                .await
         };
-        changes.replaced = plan.replaced.iter().flat_map(|it| it.works.clone()).collect();
-        let sent = landed.iter().copied().chain(plan.line.iter().filter_map(|it| it.tip)).collect();
-        let mut labels = BTreeMap::from_iter(plan.labels());
-        labels.extend(history.labels(&sent).into_iter().chain(repeats::picked(history)));
-        labels.insert(BRANCH.into(), at.name().into());
-        let signer = self.client.with_labels(self.labels.clone().into_iter().chain(labels).collect());
-        signer.sign_from_base(at, from, then, changes, &history.message(&sent)).await
+        if !plan.line.is_empty() {
+            let (works, contested) = (ids(&plan.line), at.contested().await?.iter().map(|it| it.0).collect());
+            let under = &ids(&plan.kept) | &works;
+            let earlier = Earlier { works, tree: at.with_just(then, &under, &[]), contested };
+            match sign(plan, Some(&earlier)).await {
+                Err(cause) if matches!(cause.code, Code::Invalid | Code::TooLarge) => {}
+                work => {
+                    let work = work?;
+                    let after = at.with_just(then, &under, &works_of(&work)).branch_at().await?;
+                    if after.contested().await?.is_empty() {
+                        return Ok(work);
+                    }
+                }
+            }
+            plan.replaced.append(&mut plan.line);
+        }
+        sign(plan, None).await
     }
 
     /// The works of the pushes that have crossed this one, and that it has all of. It fails for any other, and takes its
@@ -398,6 +402,11 @@ fn merged_first(name: &str) -> Step<()> {
         Some(Refusal::Behind), "the branch {name} was merged a moment ago, with your last push";
         "once the mirror has that, run `git pull --rebase origin main`"
     )
+}
+
+/// Without the chunks of its large files.
+fn works_of(sealed: &Option<Sealed>) -> Vec<&Signed> {
+    sealed.iter().flat_map(Sealed::operations).filter(|it| it.op.work().is_some()).collect()
 }
 
 fn has_all(at: &BranchAt, works: &BTreeSet<OpId>) -> bool {

@@ -1,17 +1,5 @@
-# Known issue: If an undo is merged through a branch, a mirror credits its commit to whoever first wrote the lines. `ogv log` has the right author. [wrong answer]
-"""Wrong answer: the mirror makes somebody who did nothing the author of a commit, if an undo is merged through a branch.
-
-In a protected path every undo goes that way. The commit's author is whoever first wrote most of the lines that come back, who may
-be an imported author with no key. `git log` then says that this person reverted the change today, and `git blame` gives them all of
-its lines, also an agent's. On a real project, the undo of a reformat gave a maintainer thousands of others' lines, and `git blame`
-differed from `ogv blame` on 14% of the tree. The same undo on main is by the one who made it.
-
-Promise (docs/git.md, "A live mirror"): "a commit for each change, with its author". Only "a branch with several authors" goes to
-whoever wrote most of the new lines. `ogv branch` lists one author for this branch.
-
-Steps: Eve writes a file, Bob rewrites it, and Ada undoes that on a branch and submits it. CONTROL=1 has her undo it on main.
-
-Cause: `share` (git/src/export/merges.rs) takes a merge's authors from the credits of its new lines, and restored lines keep theirs."""
+"""Eve writes a file, Bob rewrites it, and Ada undoes that on a branch, which she submits.
+Wrong: the mirror's commit is by Eve. Right: it is by Ada. CONTROL=1 has her undo it on main."""
 
 from pushing import *
 

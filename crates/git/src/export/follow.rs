@@ -18,7 +18,7 @@ use super::groups::{Group, Share, co_authors, groups, may_hold_or_release, name,
 use super::parents::Imports;
 use super::rush::{SAVED_BYTES, SHARED_BYTES, by_author, in_lots, share_lines};
 use super::steps::{Backlog, Kind, MOST_FILES, Step, backlog, has_few_authors, is_imported};
-use super::trailers::{OP, exported_cut};
+use super::trailers::{MERGE, OP, exported_cut};
 use super::trees::{arrivals, changes_attributes};
 use super::{Export, Exported, Writer, signature};
 use crate::record;
@@ -324,7 +324,9 @@ impl Writer<'_> {
         message.extend(
             authors.get(last.author).sponsor.iter().map(|sponsor| format!("Ogv-Sponsor: {sponsor}\n")),
         );
-        message.extend(group.ops.iter().map(|op| format!("{OP}{}\n", op.id)));
+        message.extend(group.part.map(|part| format!("{OP}{part}\n")));
+        let name = if group.part.is_some() { MERGE } else { OP };
+        message.extend(group.ops.iter().map(|op| format!("{name}{}\n", op.id)));
         (signature(author, record::email_of(last), record::date_of(last)), message)
     }
 }

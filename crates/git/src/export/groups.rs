@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_client::{Authors, CheckedOut};
-use ogv_core::FileId;
 use ogv_core::api::{Changed, OpKind, Summary};
+use ogv_core::{FileId, OpId};
 use ogv_edit::UNDO_KIND;
 
 use super::trailers::OWN_EMAIL;
@@ -18,6 +18,8 @@ pub struct Group<'s> {
     pub partial: Vec<CheckedOut>,
     /// What it says in place of the operations' messages.
     pub title: Option<String>,
+    /// The id of its one branch, if its operation has merged several.
+    pub part: Option<OpId>,
     /// Those who worked on it, besides the operations' authors.
     pub helpers: BTreeSet<String>,
 }

@@ -17,6 +17,7 @@ use super::groups::{Group, Share, name, traders};
 struct Merged {
     /// The change that has merged it.
     change: OpId,
+    is_alone: bool,
     title: String,
     /// Its net change, in order.
     parts: Vec<Signed>,
@@ -54,6 +55,7 @@ impl Merged {
         let is_alone = change.op.merging().is_some_and(|it| it.merges.len() == 1);
         Self {
             change: change.id,
+            is_alone,
             title: if is_alone { change } else { &parts[0] }.op.message.clone(),
             works: works.into_iter().map(work).collect(),
             lines: credits.map(|(file, it)| (file, name(it.author, &it.vouched), it.lines.count)).collect(),
@@ -81,7 +83,8 @@ impl Merged {
     }
 }
 
-/// One commit for what some branches have `changed`. It is by whoever wrote most of the new lines, or else the last work.
+/// One commit for what some branches have `changed`. It is by whichever of their authors wrote most of the new lines, or else
+/// by that of the last work. Lines that an undo brings back are by others.
 fn share<'s>(merged: &[Merged], whole: &Group<'s>, changed: Vec<Changed>) -> Share<'s> {
     let (files, mut lines) =
         (BTreeSet::from_iter(changed.iter().map(|it| it.file)), BTreeMap::<_, u32>::new());
@@ -90,7 +93,11 @@ fn share<'s>(merged: &[Merged], whole: &Group<'s>, changed: Vec<Changed>) -> Sha
     }
     let works = Vec::from_iter(merged.iter().flat_map(|it| &it.works));
     let own = Vec::from_iter(works.iter().filter(|it| !it.1.is_disjoint(&files)).map(|it| &it.0));
-    let writer = lines.iter().max_by_key(|it| it.1).map(|it| *it.0);
+    let writer = lines
+        .iter()
+        .filter(|it| works.iter().any(|work| work.0 == **it.0))
+        .max_by_key(|it| it.1)
+        .map(|it| *it.0);
     let author = writer
         .or(own.last().copied())
         .unwrap_or_else(|| &works.last().expect("a branch that changes files has work").0);
@@ -207,7 +214,9 @@ impl Writer<'_> {
             {
                 let partial = group.changed.iter().filter_map(|it| versions(it.file)).collect();
                 let ops = group.ops.iter().copied().filter(|op| op.id == branch.change).collect();
-                shares.push((author, Group { ops, partial, title: Some(branch.title.clone()), ..group }));
+                let part = (!branch.is_alone).then_some(branch.parts[0].id);
+                shares
+                    .push((author, Group { ops, part, partial, title: Some(branch.title.clone()), ..group }));
             }
         };
         for branch in &merged[..last] {

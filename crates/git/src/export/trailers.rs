@@ -21,6 +21,8 @@ const STALE: &str = "Ogv-Stale: ";
 const FORMAT: &str = "Ogv-Format: 2";
 /// Names an operation whose change a commit of a mirror has.
 pub const OP: &str = "Ogv-Op: ";
+/// Names the merge of several branches, for a commit that has one of them.
+pub const MERGE: &str = "Ogv-Merge: ";
 /// Names the newest operation of a cut that is exported as one commit.
 pub const LAST_OP: &str = "Ogv-Last-Op: ";
 
@@ -109,7 +111,7 @@ pub fn without_ours(message: &str) -> String {
 
 /// The operations that an export's trailers name. Unlike its token, they are the same in every cluster.
 pub fn operations_of(commit: &Commit) -> Vec<OpId> {
-    named(commit, OP).chain(last_operation_of(commit)).collect()
+    named(commit, OP).chain(named(commit, MERGE)).chain(last_operation_of(commit)).collect()
 }
 
 pub fn last_operation_of(commit: &Commit) -> Option<OpId> {

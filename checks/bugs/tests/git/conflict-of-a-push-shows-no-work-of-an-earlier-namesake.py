@@ -1,20 +1,6 @@
-# Known issue: If you push to a branch whose name was used before, its conflict can show the earlier branch's lines as yours. Use a new name for each task. [wrong answer]
-"""Wrong answer: a pushed branch's conflict shows the work of an earlier branch of that name as the pusher's, or shows no sides at all.
-
-It takes a name that is used again, and a base in Git from the time when the earlier branch was open. Two agents that are given one
-task, with a branch named after it, do just that. Then:
-1. The pusher's side has lines of the closed branch, and main's side removes lines that main never had. A merge tool gets those too,
-   so taking "theirs" lands the rejected lines.
-2. If the two had changed the same line, the listing says "no rival in the tree" and "made on a version that is not known".
-   `--keep`, `--all` and `--tool` are refused, and `sync --merge` brings nothing.
-
-Promise (docs/branches.md): `close` "gives its work up". docs/git.md: "A clash with main is saved there as a conflict".
-docs/conflicts.md, "Deciding": a side is "the lines before, the lines that it wants".
-
-Steps: Eve has work on `task`. Bob clones the mirror. `task` is closed, and main changes those lines. Bob pushes to `task`.
-CONTROL=1 has him push to another name. A refused push is right too.
-
-Cause: `as_left` (repo/src/branch/stuck.rs) lays the pushed work on the branch of that name at the base's cut, which is the earlier one."""
+"""Eve has work on `task` when Bob clones the mirror. That branch is closed, main changes those lines, and Bob pushes to `task`.
+Wrong: his side of the conflict has her rejected lines, or is not known. Right: it has just his. CONTROL=1 has him push to
+another name."""
 
 from pushing import *
 

@@ -19,6 +19,9 @@ A push that changes nothing still saves an empty work, as only its label says wh
 Some files give up their earlier edits, and are made from the base: one that does not fit there, one that has a conflict and changes, and one that gets back a line of the base.
 The first version did that only for a file that was wholly back. A reverted line then had the pusher as its author, and still clashed with main.
 
+A tester then found more ways in which two steps differ from their sum. So a push also replaces the earlier ones if it corrects or moves an entry of theirs, or takes back or splits a directory's move.
+It leaves no note for a directory that its base lacks, and the guard for secrets judges each file against the base.
+
 ## Closing comes last
 
 The label `git.after` names the push that one goes on from, and `git.replacing` where those begin that it replaces. The gate refuses a push whose predecessor is closed, and one beside or after any that it replaces.

@@ -8,6 +8,8 @@ Area: Git
 
 **Fix.** Each new merge is compared, in the files of the landed commits, with a merge from those commits. If it differs, the push is refused with two commands that mend it. The same goes for a branch's or a release line's commit. To refuse every merging pull was simpler, but most are right.
 
-**Test.** `checks/bugs/tests/git/push-after-a-merging-pull-brings-back-nothing-undone.py`, `checks/bugs/tests/git/pushed-revert-is-not-lost-by-a-merging-pull.py`.
+**Test.** `checks/bugs/tests/git/sound-merging-pull-is-pushed.py`, `checks/bugs/tests/git/push-after-a-merging-pull-brings-back-nothing-undone.py`, `checks/bugs/tests/git/pushed-revert-is-not-lost-by-a-merging-pull.py`.
 
-**Cost.** A merge is also refused if both sides have changed the same lines of such a file since.
+The first fix also refused a solved conflict or a rename in such a file. A file now passes if neither side has taken back any of the landed change.
+
+**Cost.** A merge is also refused if one side has rewritten the pushed lines, and the file has a conflict.

@@ -11,7 +11,7 @@ use ogv_core::api::Target;
 use ogv_core::{Code, Entry, FileView, Hash, NoteSet, RepoPath, Result, Wanted, fail};
 use ogv_edit::{Sketch, directory_moves, pair_moves};
 
-use super::further::{Earlier, Footing};
+use super::further::{Earlier, Footing, cannot_go_on};
 use super::history::{Base, short};
 use super::local::Local;
 use crate::lfs;
@@ -34,7 +34,7 @@ impl Trees<'_> {
     pub async fn changes(&self, earlier: Option<&Earlier>) -> Result<FromBase> {
         let (local, start) = (self.local, earlier.map_or(self.then, |it| &it.tree));
         let mut paths = local.changes(self.base.commit.tree, self.tip)?;
-        let Footing { touched, given_up } = match earlier {
+        let Footing { touched, given_up, left } = match earlier {
             Some(earlier) => self.footing(earlier).await?,
             None => Footing::default(),
         };
@@ -60,6 +60,7 @@ impl Trees<'_> {
                 );
             }
         }
+        let in_base = BTreeMap::from_iter(views.values().map(|view| (view.file, view.clone())));
         views.retain(|path, _| !touched.contains(path));
         views.extend(read(start, touched.iter()).await?);
 
@@ -73,9 +74,19 @@ impl Trees<'_> {
             .iter()
             .filter_map(|(old, new)| Some([&old.as_ref()?.last_entry.path, &new.as_ref()?.0.path]));
         let moves = Vec::from_iter(ends.filter(|[from, to]| from != to));
-        changes.directories = directory_moves(&moves, |from, _| Ok(!local.has_directory(self.tip, from)?))?;
-        for pair in pairs {
-            add(&mut changes.files, pair)?;
+        // One that only earlier pushes have made may be another's on main by the merge.
+        changes.directories = directory_moves(&moves, |from, _| {
+            Ok(!local.has_directory(self.tip, from)? && local.has_directory(self.base.commit.tree, from)?)
+        })?;
+        if changes.directories.iter().any(|it| left.iter().any(|path| path.is_within(&it.from))) {
+            return cannot_go_on();
+        }
+        for (old, new) in pairs {
+            let (before, first) = (changes.files.len(), old.as_ref().and_then(|it| in_base.get(&it.file)).cloned());
+            add(&mut changes.files, (old, new.clone()))?;
+            if changes.files.len() > before {
+                add(&mut changes.net, (first, new))?;
+            }
         }
         changes.passed = self.notes_known(start, &changes.files).await?;
         Ok(changes)

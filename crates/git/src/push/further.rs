@@ -1,10 +1,11 @@
 //! What a push builds on of those that it goes on from. Some files it must make anew from its base.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use ogv_client::Snapshot;
+use ogv_client::{Rules, Snapshot};
 use ogv_core::api::{Changed, Target};
-use ogv_core::{EditId, FileId, OpId, RepoPath, Result, Wanted};
+use ogv_core::{EditId, FileId, OpId, RepoPath, Result, Wanted, fail, split_lines};
 use ogv_edit::diff_lines;
 
 use super::changes::Trees;
@@ -16,6 +17,7 @@ pub struct Earlier {
     pub tree: Snapshot,
     /// The files in which the branch has a conflict now.
     pub contested: BTreeSet<FileId>,
+    pub rules: Arc<Rules>,
 }
 
 #[derive(Default)]
@@ -24,17 +26,32 @@ pub struct Footing {
     pub touched: BTreeSet<RepoPath>,
     /// Their edits of the other files.
     pub given_up: BTreeMap<FileId, Vec<EditId>>,
+    /// The paths that they have moved files from.
+    pub left: Vec<RepoPath>,
 }
 
 fn ends(file: &Changed) -> BTreeSet<&RepoPath> {
     file.before.iter().chain(&file.after).map(|it| &it.path).collect()
 }
 
+/// The push then replaces the earlier ones.
+pub fn cannot_go_on<T>() -> Result<T> {
+    fail!(Invalid, "further work would not merge as one push does")
+}
+
 impl Trees<'_> {
     pub(super) async fn footing(&self, earlier: &Earlier) -> Result<Footing> {
         let at = earlier.tree.branch_at().await?;
         let own = |file| at.branch().edits(file).filter(|it| earlier.works.contains(&it.id.op));
-        let moves_directories = at.branch().files().flat_map(own).any(|it| it.edit.leads_to().is_some());
+        let mut moves_directories = false;
+        for edit in at.branch().files().flat_map(own).map(|it| it.edit) {
+            let Some((from, to)) = edit.entry().zip(edit.leads_to()) else { continue };
+            // Its note would still take along what others add.
+            if self.local.has_directory(self.tip, &from.path)? || !self.local.has_directory(self.tip, &to)? {
+                return cannot_go_on();
+            }
+            moves_directories = true;
+        }
         let changed = earlier.tree.changed_from(self.then, RepoPath::default()).await?;
         let mut users = BTreeMap::<_, usize>::new();
         changed.iter().flat_map(ends).for_each(|path| *users.entry(path).or_default() += 1);
@@ -68,6 +85,7 @@ impl Trees<'_> {
                     )
                 };
                 Ok(file.after.is_none()
+                    || file.after != file.before && Some(&new.entry) == file.before.as_ref()
                     || self.is_same(&old, new)?
                     || old.lines.blob.is_none()
                         && !removed(&pushed.lines.text).is_subset(&removed(&self.local.object(new.blob)?)))
@@ -75,9 +93,23 @@ impl Trees<'_> {
             if !is_as_pushed && (earlier.contested.contains(&file.file) || brings_back()?) {
                 anew.insert(file.file);
             }
+            // To correct an entry is no entry, and neither is an edit that gives up others. Either would clash with main.
+            if let Some(new) = found.filter(|it| earlier.rules.keeps_all(&it.entry.path)) {
+                let new = self.local.object(new.blob)?;
+                let only_adds = |text: &[u8]| {
+                    let (mut old, new) = (split_lines(text).map(<[u8]>::trim_ascii_end).peekable(), split_lines(&new));
+                    new.for_each(|line| _ = old.next_if_eq(&line.trim_ascii_end()));
+                    old.next().is_none()
+                };
+                let is_plain = anew.contains(&file.file) || !only_adds(&pushed.lines.text);
+                if is_plain && only_adds(&old.lines.text) && old.lines.text != new {
+                    return cannot_go_on();
+                }
+            }
         }
         let touched = changed.iter().filter(|it| !anew.contains(&it.file)).flat_map(ends).cloned().collect();
         let given_up = anew.into_iter().map(|file| (file, own(file).map(|it| it.id).collect())).collect();
-        Ok(Footing { touched, given_up })
+        let moved = changed.iter().filter(|it| ends(it).len() > 1).flat_map(|it| &it.before);
+        Ok(Footing { touched, given_up, left: moved.map(|it| it.path.clone()).collect() })
     }
 }

@@ -193,6 +193,17 @@ impl Local {
         id_from(run(&["merge-base", &one.to_string(), &other.to_string()])?.trim())
     }
 
+    /// What has become of a file between two commits, if Git's merge would take it for renamed.
+    pub(super) fn renamed(&self, from: ObjectId, to: ObjectId, path: &RepoPath) -> Result<Option<Version>> {
+        let [old, new] = [from, to].map(|it| it.to_string());
+        let said = run(&["diff-tree", "-r", "-z", "-M", "--name-status", "--diff-filter=R", &old, &new])?;
+        let fields = Vec::from_iter(said.split_str("\0"));
+        match fields.chunks_exact(3).find(|it| it[1] == path.as_bytes()) {
+            Some(found) => self.file(self.commit(to)?.tree, &RepoPath::new(found[2])),
+            None => Ok(None),
+        }
+    }
+
     fn entry(&self, tree: ObjectId, path: &RepoPath) -> Result<Option<(EntryMode, ObjectId)>> {
         let mut found = (EntryMode::from(EntryKind::Tree), tree);
         for name in path.as_bytes().split_str("/") {

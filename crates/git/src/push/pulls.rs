@@ -7,13 +7,13 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use gix::ObjectId;
 use ogv_client::Client;
-use ogv_core::{OpId, RepoPath, Result};
-use ogv_edit::{Grain, merge};
+use ogv_core::{OpId, RepoPath, Result, split_lines};
+use ogv_edit::{Change, Grain, diff_lines, merge};
 
 use super::history::{History, short};
 use super::local::Local;
 use super::{Refusal, Step};
-use crate::source::Commit;
+use crate::source::{Commit, Version};
 
 /// What has brought a commit's change into the base.
 #[derive(Clone, Copy)]
@@ -88,13 +88,39 @@ async fn has(
     Ok(false)
 }
 
+/// Whether `side` has taken back no part of a file's change.
+fn keeps(local: &Local, [old, new]: [&Version; 2], side: &Version) -> Result<bool> {
+    let has_mode = old.entry.mode == new.entry.mode || side.entry.mode == new.entry.mode;
+    let [old, new, side] = [old, new, side].map(|it| local.object(it.blob));
+    let (old, new, side) = (old?, new?, side?);
+    let (own, lines) = (diff_lines(&old, &side), [&new, &side].map(|text| Vec::from_iter(split_lines(text))));
+    let is_there = |change: Change| {
+        let (at, added) = (&change.before, &lines[0][change.after]);
+        let mut around = own.iter().filter(|it| it.before.start <= at.start && at.end <= it.before.end);
+        around.any(|it| added.iter().all(|line| lines[1][it.after.clone()].contains(line)))
+    };
+    Ok(has_mode && diff_lines(&old, &new).into_iter().all(is_there))
+}
+
 /// One that `pushed` has changed, and that `merged` does not have as a merge from there would.
 fn wrong_file(local: &Local, pushed: ObjectId, commits: [ObjectId; 3]) -> Result<Option<RepoPath>> {
     let tree = |commit| local.commit(commit).map(|it| it.tree);
     let trees = commits.into_iter().map(tree).collect::<Result<Vec<_>>>()?;
-    for (path, [_, base]) in local.changes(tree(local.merge_base(pushed, commits[1])?)?, tree(pushed)?)? {
+    for (path, [old, base]) in local.changes(tree(local.merge_base(pushed, commits[1])?)?, tree(pushed)?)? {
         let [ours, theirs, merged] = [0, 1, 2].map(|side| local.file(trees[side], &path));
-        let is_right = match [base, ours?, theirs?, merged?] {
+        let (ours, theirs) = (ours?, theirs?);
+        let stays = |side: &Option<Version>, commit| match (&old, &base, side) {
+            (Some(old), Some(base), Some(side)) => keeps(local, [old, base], side),
+            (Some(old), Some(base), None) => {
+                local.renamed(pushed, commit, &path)?.map_or(Ok(false), |side| keeps(local, [old, base], &side))
+            }
+            _ => Ok(base.is_some() == side.is_some()),
+        };
+        // Git's base then makes no difference, or shows as a conflict.
+        if stays(&ours, commits[0])? && stays(&theirs, commits[1])? {
+            continue;
+        }
+        let is_right = match [base, ours, theirs, merged?] {
             [base, ours, theirs, merged] if ours == base || ours == theirs => merged == theirs,
             [base, ours, theirs, merged] if theirs == base => merged == ours,
             [Some(base), Some(ours), Some(theirs), Some(merged)] => {

@@ -19,6 +19,8 @@ use crate::{Change, Client, Plan, Snapshot};
 #[derive(Default)]
 pub struct FromBase {
     pub files: Vec<Change>,
+    /// What those files become from main, if the tree has earlier work. The guard for secrets judges this.
+    pub net: Vec<Change>,
     pub directories: Vec<DirectoryMove>,
     /// The moves of directories that its author knows of, above the paths that it gives.
     pub passed: NoteSet,
@@ -65,11 +67,11 @@ impl Client {
         at: &BranchAt,
         from: Option<&str>,
         base: &Snapshot,
-        FromBase { files: changes, directories, passed, given_up, replaced, is_needed }: FromBase,
+        FromBase { files: changes, net, directories, passed, given_up, replaced, is_needed }: FromBase,
         message: &str,
     ) -> Result<Option<Sealed>> {
         let (on, mut plan) = (self.live().following(at.name())?, Plan::default());
-        on.refuse_secrets(&changes).await?;
+        on.refuse_secrets(&net).await?;
         let mut files = BTreeMap::new();
         for change in changes {
             match change {

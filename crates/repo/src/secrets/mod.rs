@@ -37,14 +37,15 @@ impl Client {
     /// one may hold a secret.
     pub(crate) async fn refuse_secrets(&self, changes: &[Change]) -> Result<()> {
         let mut suspects = arrivals(changes);
-        suspects.retain(|(path, bytes)| signs::is_possible(path, bytes));
+        suspects.retain(|(path, bytes, _)| signs::is_possible(path, bytes));
         if suspects.is_empty() {
             return Ok(());
         }
-        let files = suspects.iter().flat_map(|(path, _)| rule_files(path)).collect();
+        let files = suspects.iter().flat_map(|(path, _, old)| old.iter().chain([path])).flat_map(|it| rule_files(it)).collect();
         let rules = self.ignore_rules(files, changes).await?;
-        for (path, bytes) in suspects {
-            if let Some(file) = hidden_by(&rules, path) {
+        for (path, bytes, old) in suspects {
+            let was_hidden = old.is_some_and(|old| hidden_by(&rules, old).is_some());
+            if let Some(file) = hidden_by(&rules, path).filter(|_| !was_hidden) {
                 fail!(
                     Invalid, "nothing was saved: {file:?} ignores {path:?}, which may hold a secret that history would keep for good";
                     "leave it out, or if everyone may read it, exempt it there with a `!` rule"
@@ -94,12 +95,13 @@ impl Client {
 }
 
 /// The new and the moved files, each with its text as far as that is known. One that only changes its directory is left out.
-fn arrivals(changes: &[Change]) -> Vec<(&RepoPath, Bytes)> {
+/// One that keeps its name has its old path too.
+fn arrivals(changes: &[Change]) -> Vec<(&RepoPath, Bytes, Option<&RepoPath>)> {
     let (mut arrivals, mut files) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
     for change in changes {
         match change {
             Change::Create(entry, _) if entry.mode == Mode::Symlink => {}
-            Change::Create(entry, bytes) => arrivals.push((&entry.path, bytes.clone())),
+            Change::Create(entry, bytes) => arrivals.push((&entry.path, bytes.clone(), None)),
             Change::To(view, wish) => files.entry(view.file).or_default().push((view, wish)),
             Change::MoveDirectory { .. } => {}
         }
@@ -121,10 +123,11 @@ fn arrivals(changes: &[Change]) -> Vec<(&RepoPath, Bytes)> {
         let Some(path) = path.filter(|it| **it != view.last_entry.path && mode != Mode::Symlink) else {
             continue;
         };
-        if texts.is_empty() && name_of(path) != name_of(&view.last_entry.path) {
+        let old = Some(&view.last_entry.path).filter(|old| name_of(old) == name_of(path));
+        if texts.is_empty() && old.is_none() {
             texts.push(view.lines.text.clone());
         }
-        arrivals.extend(texts.into_iter().map(|text| (path, text)));
+        arrivals.extend(texts.into_iter().map(|text| (path, text, old)));
     }
     arrivals
 }

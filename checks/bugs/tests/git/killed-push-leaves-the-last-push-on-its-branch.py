@@ -10,7 +10,7 @@ ada = start({"README": "A shop\n"})
 bob = Clone("bob")
 kills = 0
 # How many writes a push makes varies a little, so one sweep can step over the gap.
-for sweep in range(1 if CONTROL else 6):
+for sweep in range(1 if CONTROL else 12):
     for number in itertools.count(1):
         name = f"fix-{sweep}-{number}"
         shutil.rmtree(bob.dir / ".git/ogv", ignore_errors=True)  # Each sandbox is gone for good.

@@ -1,6 +1,6 @@
 """Bob edits, moves, deletes, reverts, amends, merges and rebases at random, and pushes each step to one branch, while main changes.
 Right: the branch has his tree after each push, with no conflict, and main has it after the merge. A push of plain commits
-closes no work. SEED chooses another run, and STEPS its length."""
+closes no work, unless a directory of main's is gone. SEED chooses another run, and STEPS its length."""
 
 import random
 
@@ -9,6 +9,7 @@ from pushing import *
 dice, STEPS = random.Random(int(os.environ.get("SEED", 1))), int(os.environ.get("STEPS", 60))
 ada = start({f"{folder}/{name}": numbers(9).replace("<", f"<{folder}{name}") for folder in "ab" for name in "xyz"} | {"m": "0\n"})
 bob = Clone("bob")
+is_whole = lambda: all(bob("ls-files", it) for it in "ab")
 works = lambda: {it.op for it in ada.on("fix").log(limit=1000)}
 
 
@@ -46,6 +47,7 @@ def has_his_tree(repo):
 bob.commit({"first": "1\n"}), bob.push("HEAD:fix")
 for step in range(STEPS):
     act, before = dice.choice(["commit"] * 8 + ["revert", "amend", "merge", "merge", "rebase"]), works()
+    was_whole = is_whole()
     if act in ("merge", "rebase"):
         file = ada.read(dice.choice(["a/x", "b/y"]) if act == "merge" else "m")
         lines = file.text.splitlines(True)
@@ -65,6 +67,6 @@ for step in range(STEPS):
     said = bob.push(*["--force-with-lease"] * (act in ("amend", "rebase")), "HEAD:fix")
     expect(has_his_tree(ada.on("fix")) and "conflict" not in said, step, act, said, tree(ada.on("fix")), bob("ls-files"))
     expect(not cli("branch", "fix")["needs"], step, act, cli("branch", "fix"))
-    expect(act in ("amend", "rebase", "merge") or before <= works(), step, act)
+    expect(act in ("amend", "rebase", "merge") or not (was_whole and is_whole()) or before <= works(), step, act)
 bob.commit({"last": "1\n"}), bob.push("HEAD:fix"), cli("submit", "fix")
 verdict(has_his_tree(ada))

@@ -30,8 +30,16 @@ for name, options in ("plain", ()), ("forced", ("--amend",)):
     bob.start_over(), bob.commit({"first": f"{name}\n"}), bob.push(f"HEAD:{name}")
     bob.commit({"README": "1\nbob\n3\n", "large": os.urandom(20000).hex()}, *options)
     todo, relay.before_request = [name], meanwhile
-    status, said = bob.run("push", "--force", "origin", f"HEAD:{name}")
+    status, said = bob.run("push", *["--force"] * len(options), "origin", f"HEAD:{name}")
     files = tree(ada.on(name))
     need("notes" in files and (CONTROL or status), f"Ada has not landed, or the push was in time: {said}")
     expect("first" in files, said, "; the branch has", sorted(files))
-verdict(True)
+
+# The same stall between a forced push's work and its close.
+bob.start_over(), bob.commit({"first": "between\n"}), bob.push("HEAD:between")
+bob.commit({"second": "x\n"}, "--amend")
+relay.between_steps(ada, lambda: (ada.on("between").land(ogv.create("notes", "ada\n"), message="Notes"), time.sleep(2.2)))
+status, said = bob.run("push", "--force", "origin", "HEAD:between")
+files = tree(ada.on("between"))
+need("notes" in files, "Ada has not landed")
+verdict("first" in files and (status or "second" in files), said, "; the branch has", sorted(files))

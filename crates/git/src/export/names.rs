@@ -12,7 +12,7 @@ const KINDS: [&str; 7] = ["refs", "heads", "tags", "remotes", "branches", "origi
 pub fn mistaken(git: &Git, own: &str, name: &str) -> Option<String> {
     let is_reserved = match name.split_once('/') {
         Some((kind, _)) => KINDS.contains(&kind),
-        None => ["origin", "upstream", "HEAD", "FETCH_HEAD"].contains(&name),
+        None => ["origin", "upstream", "HEAD", "FETCH_HEAD", "ORIG_HEAD", "MERGE_HEAD"].contains(&name),
     };
     match git.references_named(name).find(|it| it.strip_prefix(own) != Some(name)) {
         Some(other) => Some(format!("Git takes that name for {other:?}, and one would hide the other")),

@@ -82,7 +82,8 @@ impl Trees<'_> {
             return cannot_go_on();
         }
         for (old, new) in pairs {
-            let (before, first) = (changes.files.len(), old.as_ref().and_then(|it| in_base.get(&it.file)).cloned());
+            let (before, first) =
+                (changes.files.len(), old.as_ref().and_then(|it| in_base.get(&it.file)).cloned());
             add(&mut changes.files, (old, new.clone()))?;
             if changes.files.len() > before {
                 add(&mut changes.net, (first, new))?;

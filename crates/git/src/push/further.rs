@@ -43,33 +43,31 @@ impl Trees<'_> {
     pub(super) async fn footing(&self, earlier: &Earlier) -> Result<Footing> {
         let at = earlier.tree.branch_at().await?;
         let own = |file| at.branch().edits(file).filter(|it| earlier.works.contains(&it.id.op));
-        let mut moves_directories = false;
+        let mut moved = Vec::new();
         for edit in at.branch().files().flat_map(own).map(|it| it.edit) {
             let Some((from, to)) = edit.entry().zip(edit.leads_to()) else { continue };
             // Its note would still take along what others add.
             if self.local.has_directory(self.tip, &from.path)? || !self.local.has_directory(self.tip, &to)? {
                 return cannot_go_on();
             }
-            moves_directories = true;
+            moved.extend([from.path.clone(), to]);
         }
         let changed = earlier.tree.changed_from(self.then, RepoPath::default()).await?;
         let mut users = BTreeMap::<_, usize>::new();
         changed.iter().flat_map(ends).for_each(|path| *users.entry(path).or_default() += 1);
         // Its edits can go without a change to any other file, and with no move that it would have to follow.
-        let is_apart = |file: &Changed| {
-            ends(file).iter().all(|path| users[path] == 1)
-                && (!moves_directories || file.after.is_some() && file.before == file.after)
-        };
-        let apart = Vec::from_iter(changed.iter().filter(|it| it.before.is_some() && is_apart(it)));
-        let reads = Vec::from_iter(apart.iter().map(|it| (Target::File(it.file), Wanted::default())));
+        let is_free = |path: &&RepoPath| users[path] == 1 && !moved.iter().any(|it| path.is_within(it));
+        let is_apart = |file: &Changed| ends(file).iter().all(is_free);
+        let of_base = Vec::from_iter(changed.iter().filter(|it| it.before.is_some()));
+        let reads = Vec::from_iter(of_base.iter().map(|it| (Target::File(it.file), Wanted::default())));
         let (old, pushed) =
             futures::try_join!(self.then.read_all(reads.clone()), earlier.tree.read_all(reads))?;
 
         let mut anew = BTreeSet::from_iter(at.contested().await?.into_iter().map(|it| it.0));
-        anew.retain(|&file| changed.iter().find(|it| it.file == file).map_or(!moves_directories, is_apart));
-        for ((file, old), pushed) in apart.into_iter().zip(old).zip(pushed) {
+        anew.retain(|&file| changed.iter().find(|it| it.file == file).map_or(moved.is_empty(), is_apart));
+        for ((file, old), pushed) in of_base.into_iter().zip(old).zip(pushed) {
             let mut found = None;
-            for entry in file.before.iter().chain(&file.after) {
+            for entry in file.before.iter().filter(|it| users[&it.path] == 1).chain(&file.after) {
                 found = self.local.file(self.tip, &entry.path)?.or(found);
             }
             let is_as_pushed = match &found {
@@ -91,13 +89,17 @@ impl Trees<'_> {
                         && !removed(&pushed.lines.text).is_subset(&removed(&self.local.object(new.blob)?)))
             };
             if !is_as_pushed && (earlier.contested.contains(&file.file) || brings_back()?) {
+                if !is_apart(file) {
+                    return cannot_go_on();
+                }
                 anew.insert(file.file);
             }
             // To correct an entry is no entry, and neither is an edit that gives up others. Either would clash with main.
             if let Some(new) = found.filter(|it| earlier.rules.keeps_all(&it.entry.path)) {
                 let new = self.local.object(new.blob)?;
                 let only_adds = |text: &[u8]| {
-                    let (mut old, new) = (split_lines(text).map(<[u8]>::trim_ascii_end).peekable(), split_lines(&new));
+                    let (mut old, new) =
+                        (split_lines(text).map(<[u8]>::trim_ascii_end).peekable(), split_lines(&new));
                     new.for_each(|line| _ = old.next_if_eq(&line.trim_ascii_end()));
                     old.next().is_none()
                 };
@@ -109,7 +111,7 @@ impl Trees<'_> {
         }
         let touched = changed.iter().filter(|it| !anew.contains(&it.file)).flat_map(ends).cloned().collect();
         let given_up = anew.into_iter().map(|file| (file, own(file).map(|it| it.id).collect())).collect();
-        let moved = changed.iter().filter(|it| ends(it).len() > 1).flat_map(|it| &it.before);
-        Ok(Footing { touched, given_up, left: moved.map(|it| it.path.clone()).collect() })
+        let left = changed.iter().filter(|it| ends(it).len() > 1).flat_map(|it| &it.before);
+        Ok(Footing { touched, given_up, left: left.map(|it| it.path.clone()).collect() })
     }
 }

@@ -111,9 +111,9 @@ fn wrong_file(local: &Local, pushed: ObjectId, commits: [ObjectId; 3]) -> Result
         let (ours, theirs) = (ours?, theirs?);
         let stays = |side: &Option<Version>, commit| match (&old, &base, side) {
             (Some(old), Some(base), Some(side)) => keeps(local, [old, base], side),
-            (Some(old), Some(base), None) => {
-                local.renamed(pushed, commit, &path)?.map_or(Ok(false), |side| keeps(local, [old, base], &side))
-            }
+            (Some(old), Some(base), None) => local
+                .renamed(pushed, commit, &path)?
+                .map_or(Ok(false), |side| keeps(local, [old, base], &side)),
             _ => Ok(base.is_some() == side.is_some()),
         };
         // Git's base then makes no difference, or shows as a conflict.

@@ -275,7 +275,12 @@ impl Pusher<'_> {
         if !plan.line.is_empty() {
             let (works, contested) = (ids(&plan.line), at.contested().await?.iter().map(|it| it.0).collect());
             let under = &ids(&plan.kept) | &works;
-            let earlier = Earlier { works, tree: at.with_just(then, &under, &[]), contested, rules: then.rules().await? };
+            let earlier = Earlier {
+                works,
+                tree: at.with_just(then, &under, &[]),
+                contested,
+                rules: then.rules().await?,
+            };
             match sign(plan, Some(&earlier)).await {
                 Err(cause) if matches!(cause.code, Code::Invalid | Code::TooLarge) => {}
                 work => {

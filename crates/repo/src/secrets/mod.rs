@@ -41,7 +41,11 @@ impl Client {
         if suspects.is_empty() {
             return Ok(());
         }
-        let files = suspects.iter().flat_map(|(path, _, old)| old.iter().chain([path])).flat_map(|it| rule_files(it)).collect();
+        let files = suspects
+            .iter()
+            .flat_map(|(path, _, old)| old.iter().chain([path]))
+            .flat_map(|it| rule_files(it))
+            .collect();
         let rules = self.ignore_rules(files, changes).await?;
         for (path, bytes, old) in suspects {
             let was_hidden = old.is_some_and(|old| hidden_by(&rules, old).is_some());

@@ -47,3 +47,10 @@ In 60 rounds of three pushes at once, the branch had every push that succeeded, 
 ## What is left
 
 A forced push still gives new ids to what it replaces, but for a list's entries. It credits those to the replaced work, as a pick does, so main takes only one of the two. A release line has no gate, so between a killed forced push and its repeat it reads with both.
+An entry can still be doubled by one commit that is pushed to two branches in a partition, or imported while its push is open. The gate looks within one name, and has no index of commits. No fix was tried, and each has a marked test.
+
+## Tests that changed
+
+The tester of this fix, a model that wrote none of it, read the changes. `pick-and-its-original-pushed-at-once-double-no-entry` lost only its mark.
+`refused-push-leaves-the-last-push-on-its-branch` had stalled the push after its close, which no longer comes first. It now stalls the work, and at that reader's wish also the step between the work and the close.
+`close-of-a-branch-is-credited-to-who-closed-it` now forces its last push, as a plain one closes nothing. It is still marked, and that change has had no second reader.

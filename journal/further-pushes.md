@@ -14,9 +14,13 @@ And every file and line got a new id, which broke keeps, picks, syncs and `remak
 | Further work for an amend too | The dropped commit would still count as open on the branch, and could not be pushed elsewhere |
 | **Further work for a descendant, made on the earlier pushes as they lie on its base** | Chosen |
 
-The helper lays the pushes that are its ancestors over the new base, in memory, and takes the difference from that tree to its tip. If they do not fit there, it replaces them.
+The helper lays the pushes that are its ancestors over the new base, in memory, and takes the difference from that tree to its tip. If the result has a conflict there, it replaces them.
 A push that changes nothing still saves an empty work, as only its label says which commit the branch has.
-A file that is back as the base has it gives up its earlier edits. Written anew, it would take its lines from their authors, and still need the review of its path.
+Some files give up their earlier edits, and are made from the base: one that does not fit there, one that has a conflict and changes, and one that gets back a line of the base.
+The first version did that only for a file that was wholly back. A reverted line then had the pusher as its author, and still clashed with main.
+
+A tester then found more ways in which two steps differ from their sum. So a push also replaces the earlier ones if it corrects or moves an entry of theirs, or takes back or splits a directory's move.
+It leaves no note for a directory that its base lacks, and the guard for secrets judges each file against the base.
 
 ## Closing comes last
 
@@ -43,3 +47,10 @@ In 60 rounds of three pushes at once, the branch had every push that succeeded, 
 ## What is left
 
 A forced push still gives new ids to what it replaces, but for a list's entries. It credits those to the replaced work, as a pick does, so main takes only one of the two. A release line has no gate, so between a killed forced push and its repeat it reads with both.
+An entry can still be doubled by one commit that is pushed to two branches in a partition, or imported while its push is open. The gate looks within one name, and has no index of commits. No fix was tried, and each has a marked test.
+
+## Tests that changed
+
+The tester of this fix, a model that wrote none of it, read the changes. `pick-and-its-original-pushed-at-once-double-no-entry` lost only its mark.
+`refused-push-leaves-the-last-push-on-its-branch` had stalled the push after its close, which no longer comes first. It now stalls the work, and at that reader's wish also the step between the work and the close.
+`close-of-a-branch-is-credited-to-who-closed-it` now forces its last push, as a plain one closes nothing. It is still marked, and that change has had no second reader.

@@ -151,6 +151,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A link from Git is held whole](a-link-from-git-is-held-whole.md)
 - [A merged export does not repeat Git's earlier commits](a-merged-export-repeats-no-commit.md)
 - [A merging pull sends a push again](a-merging-pull-sends-a-push-again.md)
+- [A mirror credits an undo to the lines' writer](a-mirror-credits-an-undo-to-the-lines-writer.md)
 - [A move that both sides made](a-move-that-both-sides-made.md)
 - [A moved file passes the guard for secrets](a-moved-file-passes-the-guard-for-secrets.md)
 - [A name that Git takes for `.git`](a-name-that-git-takes-for-its-own.md)
@@ -160,6 +161,8 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A push passes a move that Git never had](a-push-passes-a-move-that-git-never-had.md)
 - [A push to the mirror's own branch](a-push-to-the-mirrors-own-branch.md)
 - [A push waits for two merges](a-push-waits-for-two-merges.md)
+- [A push's conflict shows an earlier namesake](a-pushs-conflict-shows-an-earlier-namesake.md)
+- [A queued branch's commit names its whole batch](a-queued-branchs-commit-names-its-whole-batch.md)
 - [A rename on a side branch](a-rename-on-a-side-branch.md)
 - [Git's revert on a busy file](a-revert-on-a-busy-file.md)
 - [A revoked push is told of a merge](a-revoked-push-is-told-of-a-merge.md)
@@ -202,6 +205,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [Exports after `bundle import`](exports-after-a-bundle.md)
 - [Exports of two branches](exports-of-two-branches.md)
 - [A file that is renamed back is imported twice](file-that-is-renamed-back-is-imported-twice.md)
+- [Further pushes differ from their sum](further-pushes-differ-from-their-sum.md)
 - [Git's next commit after a merge by hand, or after an undo](git-commits-after-a-hand-merge-or-an-undo.md)
 - [`git import` after `bundle import`](git-import-after-a-bundle.md)
 - [Git's change of an exported LFS file is no clash](gits-change-of-an-exported-lfs-file-is-no-clash.md)

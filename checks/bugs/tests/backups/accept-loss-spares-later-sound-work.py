@@ -25,6 +25,7 @@ for n in range(10):
 for node in east:
     shutil.rmtree(c.data(node))
 c.start(*east)
+call_disks_new(*(f"{c.dir}/nodes/{node}" for node in east))
 if not until(lambda: c.admin("accept-loss")[1].get("lost"), 30):
     verdict(True, "nothing was lost")
 print("listed:", c.admin("accept-loss")[1])

@@ -263,6 +263,9 @@ impl Wish {
             return Ok(Drafted { op, operations, foreseen: None });
         }
         let takes_away = self.undo.is_some() || self.change.iter().any(|change| change.decide.is_some());
+        if takes_away || self.pick.is_some() {
+            client.go_by_lines();
+        }
         let condition = self.if_unchanged.take();
         if condition.is_some() && takes_away {
             fail!(Malformed, "`if_unchanged` is for edits, and not for a decision or an undo");

@@ -112,10 +112,14 @@ impl<S: Sync> FromRequestParts<S> for Caller {
         if let Some(after) = after {
             client.observe(&after.parse()?)?;
         }
-        Ok(Self(match at {
+        let client = match at {
             Some(at) => client.at_named(&at).await.map_err(|error| client.doubting(error))?,
             None => client,
-        }))
+        };
+        if client.branch_name().is_some() {
+            client.go_by_lines();
+        }
+        Ok(Self(client))
     }
 }
 

@@ -1,7 +1,7 @@
 //! Counts what a client inside a node has read in the node's budget, for as long as it keeps that.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use ogv_core::api::{Answer, Reply};
@@ -15,6 +15,9 @@ use crate::retry::overloaded;
 const FREE_BYTES: usize = 1 << 20;
 /// The page that has come, the one before it, and what is being made of them.
 const PAGE_COPIES: usize = 3;
+/// About what a line takes in the lists that are made of it. Few files are taken apart at once, so only long ones matter.
+const LINE_BYTES: usize = 128;
+const FEW_LINES: usize = 1 << 15;
 
 /// One client's share.
 #[derive(Clone)]
@@ -24,6 +27,8 @@ pub(crate) struct Allowance {
     kept: Arc<AtomicUsize>,
     /// What it counts until the client is dropped.
     lasting: Arc<Mutex<Lasting>>,
+    /// Whether the client takes what it reads apart into lines, as an undo, a decision and a branch do.
+    goes_by_lines: Arc<AtomicBool>,
 }
 
 #[derive(Default)]
@@ -41,19 +46,40 @@ struct Kept {
 
 impl Allowance {
     pub fn new(budget: Arc<Budget>) -> Self {
-        Self { most: budget.full_room / 8 * 5, budget, kept: Arc::default(), lasting: Arc::default() }
+        Self {
+            most: budget.full_room / 8 * 5,
+            budget,
+            kept: Arc::default(),
+            lasting: Arc::default(),
+            goes_by_lines: Arc::default(),
+        }
     }
 
     pub fn for_another_client(&self) -> Self {
-        Self { kept: Arc::default(), lasting: Arc::default(), ..self.clone() }
+        Self::new(self.budget.clone())
+    }
+
+    pub fn go_by_lines(&self) {
+        self.goes_by_lines.store(true, Relaxed);
+    }
+
+    /// Counts so many lines of `text`, or runs of them, if the client goes by those and they are many.
+    pub fn count_lines(&self, text: Bytes, lines: impl FnOnce(&[u8]) -> usize) -> Result<Bytes> {
+        let lines = if self.goes_by_lines.load(Relaxed) { lines(&text) } else { 0 };
+        if lines > FEW_LINES { self.count_from(text, LINE_BYTES * lines, 0) } else { Ok(text) }
     }
 
     /// It never waits for room, as two clients could each keep what the other waits for.
     pub fn count(&self, bytes: Bytes, weight: usize) -> Result<Bytes> {
+        // One file has limits of its own.
+        self.count_from(bytes, weight, FREE_BYTES + 1)
+    }
+
+    /// It is refused only if the client has kept so many bytes.
+    fn count_from(&self, bytes: Bytes, weight: usize, least: usize) -> Result<Bytes> {
         let before = self.kept.fetch_add(weight, Relaxed);
         let mut kept = Kept { bytes, weight, all: self.kept.clone(), lease: None };
-        // One file has limits of its own.
-        if before > FREE_BYTES {
+        if before >= least {
             self.check(before + weight)?;
             kept.lease = Some(self.lease(weight)?);
         }

@@ -79,7 +79,24 @@ impl Client {
 
     /// Inside a node, counts an operation in its budget. Decoded, it takes about as much again.
     pub fn counted_operation(&self, op: Bytes) -> Result<Bytes> {
-        self.counted(op.clone(), 2 * op.len())
+        let op = self.counted(op.clone(), 2 * op.len())?;
+        self.with_lines_counted(op, |op| ogv_core::count_lines(op) as usize)
+    }
+
+    /// Inside a node, has this client count long files and operations by their lines too, as it will take them apart.
+    pub fn go_by_lines(&self) {
+        self.allowance().inspect(|allowance| allowance.go_by_lines());
+    }
+
+    pub(crate) fn with_lines_counted(
+        &self,
+        text: Bytes,
+        lines: impl FnOnce(&[u8]) -> usize,
+    ) -> Result<Bytes> {
+        match self.allowance() {
+            Some(allowance) => allowance.count_lines(text, lines),
+            None => Ok(text),
+        }
     }
 
     /// Inside a node, counts `weight` in its budget for as long as this client lasts, or fails for want of room.

@@ -162,13 +162,13 @@ fn is_stale(saved: &Result<Saved>) -> bool {
 
 fn is_refusal(saved: &Result<Saved>) -> bool {
     saved.as_ref().is_err_and(|error| {
-        matches!(error.code, Code::Forbidden | Code::RevokedKey | Code::Invalid)
+        matches!(error.code, Code::Forbidden | Code::RevokedKey | Code::Invalid | Code::TooLarge)
             || error.hint.as_deref() == Some(AWAIT_EARLIER_COPY)
     })
 }
 
 fn is_invalid(saved: &Result<Saved>) -> bool {
-    saved.as_ref().is_err_and(|error| error.code == Code::Invalid)
+    saved.as_ref().is_err_and(|error| matches!(error.code, Code::Invalid | Code::TooLarge))
 }
 
 fn in_doubt() -> Result<Answers> {

@@ -60,7 +60,20 @@ def many_files(top):
 
 def short_lines(top):
     add([(top, "\n" * near(16 << 20) * TIMES)])
-    repo.land(repo.read(top, 5, 6).splice(5, 6, "x\n"), message="Edit")
+    take_apart(top, repo.land(repo.read(top, 5, 6).splice(5, 6, "x\n"), message="Edit").op)
+
+
+def take_apart(path, op):
+    """Has the node itself go through a file's lines: for an undo, for a branch, and for its merge."""
+    at_once([lambda: http().call("drafts", {"message": "Undo", "undo": {"op": op}})] * TIMES)
+    repo.start_branch(path)
+    repo.on(path).land(repo.on(path).read(path, 1, 2).splice(1, 2, "y\n"), message="Edit")
+    repo.land(repo.read(path, 9, 10).splice(9, 10, "z\n"), message="Edit")
+    at_once([lambda: http().call("file", path=path, branch=path)] * TIMES)
+    try:
+        repo.submit(path)
+    except ogv.Error as error:
+        error.code in REFUSALS or stop(f"the merge of {path} gave {error}")
 
 
 def long_lines(top):
@@ -73,7 +86,8 @@ def many_hunks(top):
     add([(top, text(0))])
     first = repo.read(top)
     for turn in range(1, 4):
-        repo.land(repo.read(top).write(text(turn)), message="Generate")
+        op = repo.land(repo.read(top).write(text(turn)), message="Generate").op
+    take_apart(top, op)
     repo.land(first.write(text(4)), message="Generate late")
 
 

@@ -48,6 +48,8 @@ impl OwnClients {
             let peers = peers.clone();
             async move { peers.call(peers.me, &PeerCall::Answer { key, request, hops: 2 }).await }
         };
-        self.clients.client_as(secret, grant, answer)
+        let client = self.clients.client_as(secret, grant, answer);
+        client.go_by_lines();
+        client
     }
 }

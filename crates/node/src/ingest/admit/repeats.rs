@@ -119,6 +119,9 @@ pub(super) fn is_refused(outcome: &Result<Saved>) -> bool {
     use Code::*;
     matches!(
         outcome,
-        Err(Error { code: RevokedKey | Forbidden | Invalid | UnsupportedVersion | ForeignToken, .. })
+        Err(Error {
+            code: RevokedKey | Forbidden | Invalid | TooLarge | UnsupportedVersion | ForeignToken,
+            ..
+        })
     )
 }

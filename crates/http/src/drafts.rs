@@ -319,12 +319,12 @@ impl Wish {
             if !files.insert(view.file) {
                 fail!(Malformed, "{:?} is changed twice", view.last_entry.path; "make it one change");
             }
-            let written = steps.iter().filter_map(|step| match step {
-                Step::Write(text) | Step::Splice(_, text) => Some(text),
-                _ => None,
+            let weights = steps.iter().map(|step| match step {
+                Step::Write(text) => weight_of_lines(text) + weight_of_lines(&view.lines.text),
+                Step::Splice(_, text) => weight_of_lines(text),
+                _ => 0,
             });
-            client
-                .count_for_good(written.chain([&view.lines.text]).map(|text| weight_of_lines(text)).sum())?;
+            client.count_for_good(weights.sum())?;
             changes.extend(steps.into_iter().map(|step| Change::To(view.clone(), step)));
         }
         for NewFile { path, text, mode } in create {
@@ -362,7 +362,7 @@ impl Wish {
             Box::pin(client.add_decision(
                 &mut plan,
                 &Seen::at(decide.conflict.parse()?, at.parse()?),
-                decide.choice()?,
+                decide.choice(client)?,
             ))
             .await?;
         }
@@ -436,19 +436,20 @@ impl FileChange {
 }
 
 impl Decide {
-    fn choice(self) -> Result<Choice> {
+    fn choice(self, client: &Client) -> Result<Choice> {
+        let bytes = |text: Text| client.with_lines_counted(text.into_bytes()?, 0);
         Ok(match (self.keep, [self.all, self.drop, self.merge], self.text, self.files, self.old, self.new) {
             (Some(name), [false, false, false], None, None, None, None) => Choice::Keep(name),
             (None, [true, false, false], None, None, None, None) => Choice::All,
             (None, [false, true, false], None, None, None, None) => Choice::Drop,
             (None, [false, false, true], None, None, None, None) => Choice::Merge(Grain::Words),
-            (None, [false, false, false], Some(text), None, None, None) => Choice::File(text.into_bytes()?),
+            (None, [false, false, false], Some(text), None, None, None) => Choice::File(bytes(text)?),
             (None, [false, false, false], None, Some(files), None, None) => {
-                let file = |(path, text): (String, Text)| Ok((RepoPath::as_typed(path), text.into_bytes()?));
+                let file = |(path, text): (String, Text)| Ok((RepoPath::as_typed(path), bytes(text)?));
                 Choice::Files(files.into_iter().map(file).collect::<Result<_>>()?)
             }
             (None, [false, false, false], None, None, Some(old), Some(new)) => {
-                Choice::Replace { old: old.into_bytes()?, new: new.into_bytes()? }
+                Choice::Replace { old: bytes(old)?, new: bytes(new)? }
             }
             _ => fail!(
                 Malformed,

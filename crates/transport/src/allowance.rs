@@ -63,9 +63,10 @@ impl Allowance {
         self.goes_by_lines.store(true, Relaxed);
     }
 
-    /// Counts so many lines of `text`, or runs of them, if the client goes by those and they are many.
-    pub fn count_lines(&self, text: Bytes, lines: impl FnOnce(&[u8]) -> usize) -> Result<Bytes> {
-        let lines = if self.goes_by_lines.load(Relaxed) { lines(&text) } else { 0 };
+    /// Counts the lines of `text` and so many `runs` of them, if the client goes by those and they are many.
+    pub fn count_lines(&self, text: Bytes, runs: usize) -> Result<Bytes> {
+        let lines =
+            if self.goes_by_lines.load(Relaxed) { ogv_core::count_lines(&text) as usize + runs } else { 0 };
         if lines > FEW_LINES { self.count_from(text, LINE_BYTES * lines, 0) } else { Ok(text) }
     }
 

@@ -80,7 +80,7 @@ impl Client {
     /// Inside a node, counts an operation in its budget. Decoded, it takes about as much again.
     pub fn counted_operation(&self, op: Bytes) -> Result<Bytes> {
         let op = self.counted(op.clone(), 2 * op.len())?;
-        self.with_lines_counted(op, |op| ogv_core::count_lines(op) as usize)
+        self.with_lines_counted(op, 0)
     }
 
     /// Inside a node, has this client count long files and operations by their lines too, as it will take them apart.
@@ -88,13 +88,10 @@ impl Client {
         self.allowance().inspect(|allowance| allowance.go_by_lines());
     }
 
-    pub(crate) fn with_lines_counted(
-        &self,
-        text: Bytes,
-        lines: impl FnOnce(&[u8]) -> usize,
-    ) -> Result<Bytes> {
+    /// For such a client, counts the lines of `text` and so many `runs` of them until all of it is dropped.
+    pub fn with_lines_counted(&self, text: Bytes, runs: usize) -> Result<Bytes> {
         match self.allowance() {
-            Some(allowance) => allowance.count_lines(text, lines),
+            Some(allowance) => allowance.count_lines(text, runs),
             None => Ok(text),
         }
     }

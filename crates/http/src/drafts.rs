@@ -28,6 +28,8 @@ const MOVED_FILES: usize = 100_000;
 const READ_BYTES: usize = 256 << 20;
 /// About what a line takes while two texts are compared.
 const LINE_BYTES: usize = 64;
+/// And each directory above a new path, while the draft is planned.
+const DIRECTORY_BYTES: usize = 64;
 
 /// Drafts that may take long, or much memory, take turns.
 static SLOW_DRAFTS: Semaphore = Semaphore::const_new(4);
@@ -344,6 +346,7 @@ impl Wish {
             }
             changes.push(Change::MoveDirectory { from, to });
         }
+        client.count_for_good(changes.iter().map(weight_of_path).sum())?;
         let mut plan = client.plan_since(if anew { &[] } else { &seen }, changes).await?;
         for change in decisions {
             let FileChange {
@@ -372,6 +375,16 @@ impl Wish {
 }
 
 /// The token of a branch's tag reads that branch, so what was read with it says nothing of another.
+/// What it takes to look at each directory above the path that a change gives.
+fn weight_of_path(change: &Change) -> usize {
+    match change {
+        Change::Create(Entry { path, .. }, _) | Change::To(_, Step::Move(path)) => {
+            DIRECTORY_BYTES * path.directories().count()
+        }
+        _ => 0,
+    }
+}
+
 /// What it takes to compare a text by lines, beyond what the usual text of its size takes.
 fn weight_of_lines(text: &[u8]) -> usize {
     (LINE_BYTES * ogv_core::count_lines(text) as usize).saturating_sub(2 * text.len())

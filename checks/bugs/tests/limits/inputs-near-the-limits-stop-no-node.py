@@ -1,4 +1,4 @@
-"""Steps: a node may use 1 GiB. It gets one input of each kind below, in a drawn order, and each of a drawn size between
+"""Steps: a node may use 1 GiB, and has four cores, since each thread takes of that. It gets one input of each kind below, in a drawn order, and each of a drawn size between
 half of its stated limit and a little past that. Then all of it is read in every way, and the node builds its view again.
 Wrong: the node aborts, or a call neither succeeds nor is refused.
 Right: the node serves throughout, and has the same digests after the rebuild.
@@ -11,7 +11,8 @@ from stress import *
 
 MEMORY, SEED, TIMES = 1 << 30, int(os.environ.get("SEED", 1)), int(os.environ.get("TIMES", 1))
 REFUSALS = {"too_large", "malformed", "invalid", "overloaded"}
-draw = random.Random(SEED)
+draw, cores = random.Random(SEED), sorted(os.sched_getaffinity(0))
+os.sched_setaffinity(0, random.sample(cores, min(4, len(cores))))
 (node,) = up(memory=MEMORY)
 repo = ogv.connect(timeout=120)
 repo.land(ogv.create("README", "Hello\n"), message="Start")

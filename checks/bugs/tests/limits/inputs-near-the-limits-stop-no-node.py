@@ -166,6 +166,9 @@ for kind in [*draw.sample(KINDS, len(KINDS)), read_all]:
         got in REFUSALS and kind is not read_all or stop(f"{kind.__name__} gave {got}: {error}")
     except NO_ANSWER as error:
         stop(f"{kind.__name__} got no answer: {error}")
+    except Exception:
+        if not until(lambda: not node.is_up(), 5):
+            raise
     node.is_up() or stop(f"after {kind.__name__}")
     print(f"{kind.__name__}: {got} in {time.time() - began:.1f} s, with a peak of {node.peak_mib()} MiB so far")
 taken > len(KINDS) * 2 // 3 or unset("most inputs were refused")

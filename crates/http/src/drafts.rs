@@ -28,6 +28,8 @@ const MOVED_FILES: usize = 100_000;
 const READ_BYTES: usize = 256 << 20;
 /// About what a line takes while two texts are compared.
 const LINE_BYTES: usize = 64;
+/// And each directory above a new path, while the draft is planned.
+const DIRECTORY_BYTES: usize = 64;
 
 /// Drafts that may take long, or much memory, take turns.
 static SLOW_DRAFTS: Semaphore = Semaphore::const_new(4);
@@ -263,6 +265,9 @@ impl Wish {
             return Ok(Drafted { op, operations, foreseen: None });
         }
         let takes_away = self.undo.is_some() || self.change.iter().any(|change| change.decide.is_some());
+        if takes_away || self.pick.is_some() {
+            client.go_by_lines();
+        }
         let condition = self.if_unchanged.take();
         if condition.is_some() && takes_away {
             fail!(Malformed, "`if_unchanged` is for edits, and not for a decision or an undo");
@@ -316,12 +321,12 @@ impl Wish {
             if !files.insert(view.file) {
                 fail!(Malformed, "{:?} is changed twice", view.last_entry.path; "make it one change");
             }
-            let written = steps.iter().filter_map(|step| match step {
-                Step::Write(text) | Step::Splice(_, text) => Some(text),
-                _ => None,
+            let weights = steps.iter().map(|step| match step {
+                Step::Write(text) => weight_of_lines(text) + weight_of_lines(&view.lines.text),
+                Step::Splice(_, text) => weight_of_lines(text),
+                _ => 0,
             });
-            client
-                .count_for_good(written.chain([&view.lines.text]).map(|text| weight_of_lines(text)).sum())?;
+            client.count_for_good(weights.sum())?;
             changes.extend(steps.into_iter().map(|step| Change::To(view.clone(), step)));
         }
         for NewFile { path, text, mode } in create {
@@ -341,6 +346,7 @@ impl Wish {
             }
             changes.push(Change::MoveDirectory { from, to });
         }
+        client.count_for_good(changes.iter().map(weight_of_path).sum())?;
         let mut plan = client.plan_since(if anew { &[] } else { &seen }, changes).await?;
         for change in decisions {
             let FileChange {
@@ -359,7 +365,7 @@ impl Wish {
             Box::pin(client.add_decision(
                 &mut plan,
                 &Seen::at(decide.conflict.parse()?, at.parse()?),
-                decide.choice()?,
+                decide.choice(client)?,
             ))
             .await?;
         }
@@ -369,6 +375,16 @@ impl Wish {
 }
 
 /// The token of a branch's tag reads that branch, so what was read with it says nothing of another.
+/// What it takes to look at each directory above the path that a change gives.
+fn weight_of_path(change: &Change) -> usize {
+    match change {
+        Change::Create(Entry { path, .. }, _) | Change::To(_, Step::Move(path)) => {
+            DIRECTORY_BYTES * path.directories().count()
+        }
+        _ => 0,
+    }
+}
+
 /// What it takes to compare a text by lines, beyond what the usual text of its size takes.
 fn weight_of_lines(text: &[u8]) -> usize {
     (LINE_BYTES * ogv_core::count_lines(text) as usize).saturating_sub(2 * text.len())
@@ -433,19 +449,20 @@ impl FileChange {
 }
 
 impl Decide {
-    fn choice(self) -> Result<Choice> {
+    fn choice(self, client: &Client) -> Result<Choice> {
+        let bytes = |text: Text| client.with_lines_counted(text.into_bytes()?, 0);
         Ok(match (self.keep, [self.all, self.drop, self.merge], self.text, self.files, self.old, self.new) {
             (Some(name), [false, false, false], None, None, None, None) => Choice::Keep(name),
             (None, [true, false, false], None, None, None, None) => Choice::All,
             (None, [false, true, false], None, None, None, None) => Choice::Drop,
             (None, [false, false, true], None, None, None, None) => Choice::Merge(Grain::Words),
-            (None, [false, false, false], Some(text), None, None, None) => Choice::File(text.into_bytes()?),
+            (None, [false, false, false], Some(text), None, None, None) => Choice::File(bytes(text)?),
             (None, [false, false, false], None, Some(files), None, None) => {
-                let file = |(path, text): (String, Text)| Ok((RepoPath::as_typed(path), text.into_bytes()?));
+                let file = |(path, text): (String, Text)| Ok((RepoPath::as_typed(path), bytes(text)?));
                 Choice::Files(files.into_iter().map(file).collect::<Result<_>>()?)
             }
             (None, [false, false, false], None, None, Some(old), Some(new)) => {
-                Choice::Replace { old: old.into_bytes()?, new: new.into_bytes()? }
+                Choice::Replace { old: bytes(old)?, new: bytes(new)? }
             }
             _ => fail!(
                 Malformed,

@@ -79,7 +79,21 @@ impl Client {
 
     /// Inside a node, counts an operation in its budget. Decoded, it takes about as much again.
     pub fn counted_operation(&self, op: Bytes) -> Result<Bytes> {
-        self.counted(op.clone(), 2 * op.len())
+        let op = self.counted(op.clone(), 2 * op.len())?;
+        self.with_lines_counted(op, 0)
+    }
+
+    /// Inside a node, has this client count long files and operations by their lines too, as it will take them apart.
+    pub fn go_by_lines(&self) {
+        self.allowance().inspect(|allowance| allowance.go_by_lines());
+    }
+
+    /// For such a client, counts the lines of `text` and so many `runs` of them until all of it is dropped.
+    pub fn with_lines_counted(&self, text: Bytes, runs: usize) -> Result<Bytes> {
+        match self.allowance() {
+            Some(allowance) => allowance.count_lines(text, runs),
+            None => Ok(text),
+        }
     }
 
     /// Inside a node, counts `weight` in its budget for as long as this client lasts, or fails for want of room.

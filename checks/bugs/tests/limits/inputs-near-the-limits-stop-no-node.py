@@ -1,4 +1,4 @@
-"""Steps: a node may use 1 GiB. It gets one input of each kind below, in a drawn order, and each of a drawn size between
+"""Steps: a node may use 1 GiB, and has four cores, since each thread takes of that. It gets one input of each kind below, in a drawn order, and each of a drawn size between
 half of its stated limit and a little past that. Then all of it is read in every way, and the node builds its view again.
 Wrong: the node aborts, or a call neither succeeds nor is refused.
 Right: the node serves throughout, and has the same digests after the rebuild.
@@ -11,7 +11,8 @@ from stress import *
 
 MEMORY, SEED, TIMES = 1 << 30, int(os.environ.get("SEED", 1)), int(os.environ.get("TIMES", 1))
 REFUSALS = {"too_large", "malformed", "invalid", "overloaded"}
-draw = random.Random(SEED)
+draw, cores = random.Random(SEED), sorted(os.sched_getaffinity(0))
+os.sched_setaffinity(0, random.sample(cores, min(4, len(cores))))
 (node,) = up(memory=MEMORY)
 repo = ogv.connect(timeout=120)
 repo.land(ogv.create("README", "Hello\n"), message="Start")
@@ -60,7 +61,20 @@ def many_files(top):
 
 def short_lines(top):
     add([(top, "\n" * near(16 << 20) * TIMES)])
-    repo.land(repo.read(top, 5, 6).splice(5, 6, "x\n"), message="Edit")
+    take_apart(top, repo.land(repo.read(top, 5, 6).splice(5, 6, "x\n"), message="Edit").op)
+
+
+def take_apart(path, op):
+    """Has the node itself go through a file's lines: for an undo, for a branch, and for its merge."""
+    at_once([lambda: http().call("drafts", {"message": "Undo", "undo": {"op": op}})] * TIMES)
+    repo.start_branch(path)
+    repo.on(path).land(repo.on(path).read(path, 1, 2).splice(1, 2, "y\n"), message="Edit")
+    repo.land(repo.read(path, 9, 10).splice(9, 10, "z\n"), message="Edit")
+    at_once([lambda: http().call("file", path=path, branch=path)] * TIMES)
+    try:
+        repo.submit(path)
+    except ogv.Error as error:
+        error.code in REFUSALS or stop(f"the merge of {path} gave {error}")
 
 
 def long_lines(top):
@@ -73,7 +87,8 @@ def many_hunks(top):
     add([(top, text(0))])
     first = repo.read(top)
     for turn in range(1, 4):
-        repo.land(repo.read(top).write(text(turn)), message="Generate")
+        op = repo.land(repo.read(top).write(text(turn)), message="Generate").op
+    take_apart(top, op)
     repo.land(first.write(text(4)), message="Generate late")
 
 
@@ -151,6 +166,9 @@ for kind in [*draw.sample(KINDS, len(KINDS)), read_all]:
         got in REFUSALS and kind is not read_all or stop(f"{kind.__name__} gave {got}: {error}")
     except NO_ANSWER as error:
         stop(f"{kind.__name__} got no answer: {error}")
+    except Exception:
+        if not until(lambda: not node.is_up(), 5):
+            raise
     node.is_up() or stop(f"after {kind.__name__}")
     print(f"{kind.__name__}: {got} in {time.time() - began:.1f} s, with a peak of {node.peak_mib()} MiB so far")
 taken > len(KINDS) * 2 // 3 or unset("most inputs were refused")

@@ -122,6 +122,9 @@ impl Story<'_> {
         let held = held.filter_map(|(it, each)| {
             Some((it, each, self.wishes.get(&each.credit.op).filter(|_| !each.in_tree)?.clone()))
         });
+        // So that no id steers a story.
+        let mut held = Vec::from_iter(held);
+        held.sort_by_key(|(.., (step, _))| *step);
         let Some((conflict, kept, (made, wish))) = held.choose(&mut self.dice) else { return Ok(true) };
         let is_keep = self.dice.gen_ratio(4, 5);
         let choice = if is_keep { Choice::Keep(kept.credit.op.to_string()) } else { Choice::All };

@@ -42,8 +42,8 @@ impl<'l, 'a> Passage<'l, 'a> {
     }
 }
 
-/// Refuses a `merged` file in which a `moved` line lacks repeated lines that it has beside it on all `sides`, and that have
-/// moved with it. The `earlier` versions may show that too.
+/// Refuses a `merged` file in which a line lacks repeated lines that it has beside it on all `sides`. Those must have
+/// been the end of its paragraph, or have followed it when it `moved`, which the `earlier` versions may show too.
 pub(crate) fn refuse_tearing(
     moved: &FxHashSet<&[u8]>,
     [earlier, sides]: [&[Vec<&Line>]; 2],
@@ -55,6 +55,7 @@ pub(crate) fn refuse_tearing(
     let all = sides.iter().chain([&merged]).flat_map(|it| &it.places);
     let repeated = FxHashSet::from_iter(all.filter(|it| it.1.is_none()).map(|it| *it.0));
     let is_repeated = |text: &[u8]| repeated.contains(text) || !is_worded(text);
+    let has_paragraphs = merged.places.contains_key(&b""[..]);
     let is_torn = |text: &[u8], step| {
         let mut rows = Vec::from_iter(sides.iter().filter_map(|it| Some(it.beside(text, step)?.1)));
         let mut agreed = std::iter::from_fn(|| {
@@ -66,14 +67,24 @@ pub(crate) fn refuse_tearing(
         while let Some(next) = wanted.last().filter(|it| is_repeated(it)).and_then(|_| agreed.next()) {
             wanted.push(next);
         }
-        let places = earlier.iter().chain(&sides).filter_map(|it| it.beside(text, step));
-        let alike = places.filter_map(|(id, mut row)| (row.next()? == *wanted.first()?).then_some(id));
-        FxHashSet::from_iter(alike).len() > 1
-            && merged.beside(text, step).is_some_and(|(_, row)| !row.take(wanted.len()).eq(wanted))
+        let row =
+            Vec::from_iter(merged.beside(text, step).into_iter().flat_map(|it| it.1).take(wanted.len()));
+        let have_followed = || {
+            let places = earlier.iter().chain(&sides).filter_map(|it| it.beside(text, step));
+            let alike = places.filter_map(|(id, mut row)| (row.next()? == wanted[0]).then_some(id));
+            FxHashSet::from_iter(alike).len() > 1
+        };
+        let is_cut_short =
+            has_paragraphs && wanted.starts_with(&row) && wanted.iter().all(|it| is_repeated(it));
+        row != wanted && (is_cut_short || moved.contains(text) && have_followed())
     };
-    let texts = merged.lines.iter().map(|it| counted(&it.text));
-    let mut texts = texts.filter(|it| moved.contains(it) && !repeated.contains(it));
-    if let Some(text) = texts.find(|it| is_torn(it, 1) || is_torn(it, -1)) {
+    let is_outermost =
+        |text: &[u8], step| merged.beside(text, step).is_some_and(|(_, mut row)| row.all(is_repeated));
+    let is_suspect = |text: &[u8], step| moved.contains(text) || has_paragraphs && is_outermost(text, step);
+    let mut texts = merged.lines.iter().map(|it| counted(&it.text)).filter(|it| !is_repeated(it));
+    if let Some(text) =
+        texts.find(|it| [1, -1].into_iter().any(|step| is_suspect(it, step) && is_torn(it, step)))
+    {
         fail!(
             Ambiguous, "this would part the line {:?} of {path:?}, which may have been moved, from its block", quoted(text);
             "give the merged file"

@@ -86,6 +86,16 @@ pub(crate) fn may_have_moved<'l, 'a>(
     pasted.chain(cut).chain(by_its_writer).map(|it| text(it)).collect()
 }
 
+/// A line of a new block that `was_cut` elsewhere, if so many were that this is no chance: half of its words, or three.
+pub(crate) fn pasted_in<'t>(
+    block: impl Iterator<Item = &'t [u8]>,
+    was_cut: impl Fn(&[u8]) -> bool,
+) -> Option<&'t [u8]> {
+    let words = Vec::from_iter(block.map(counted).filter(|it| is_worded(it)));
+    let old = Vec::from_iter(words.iter().filter(|it| was_cut(it)));
+    old.first().map(|it| **it).filter(|_| 2 * old.len() >= words.len().min(5))
+}
+
 /// The texts with no letter or digit, such as `}`, that a change has moved with no word beside them. It is given as its
 /// stretches, before and after.
 pub(crate) fn moved_alone<'l, 'a: 'l>(

@@ -1,13 +1,5 @@
-# Known issue: If you keep a branch's side of a generated file, it reverts changes on main that the conflict did not show. Generate the file again, and decide with `--file`. [lost work]
-"""Harm: lost work. Promise: a decision "changes only what its author was shown", and "text is in the tree or an open conflict until a decision
-that showed it removes it" (conflicts.md). On a branch, "each author of the contested lines in the tree is a contender" (branches.md).
-Steps: `*.lock=whole`. A branch changes the first line of a lock file. On main, Ann and then Cy each change another line of it. Dee lists the
-branch's conflict, keeps the branch's side, and submits.
-Wrong: the listing has Cy with no lines at all, and nothing of Ann. The keep takes back both, and so does the merge on main.
-Right: the listing shows each line that the keep removes, and its author, or the keep is refused.
-CONTROL=1: the two change lines next to the branch's.
-Cause: `Contest::rivals` (`repo/src/branch/conflicts.rs`) shows only the stretches that touch the held edit's, also in a generated file,
-where a keep replaces the whole file."""
+"""A branch changes the first line of a generated file. On main, Ann and Cy each change another line. The branch's side is kept and submitted.
+Right: the listing shows each line that the keep removes, and its author. CONTROL=1: the two change lines next to the branch's."""
 
 from story import *
 

@@ -1,18 +1,5 @@
-# Known issue: If you undo a change through a branch, a kept rival's lines go too where they read the same. Read `removed` before you submit. [lost work]
-"""Lost work: an undo on a branch removes another author's lines, if they read the same as those of the undone change.
-
-Two agents mend one bug with the same lines. The second one's side is kept, and `blame` has the lines as his. The first agent's
-change is then undone through a branch, which is the only way in a protected path. That takes the second agent's lines out, and they
-are in no conflict. The undo names them under `removed`, and exits with 0. The same undo on main says that nothing is left to undo.
-
-Promise (docs/conflicts.md, "ogv undo"): an undo "spares everyone else's later work", and "If another author made the very same
-change, theirs stays, in the tree or in a conflict". docs/branches.md: on a branch it "is refused if its lines have been changed since".
-
-Steps: Al's fix is merged. Bo's branch has the same fix and a line more, is kept against it, and is merged. The path is protected.
-Ada undoes Al's change on a new branch. CONTROL=1 gives Bo's fix another text, so that the undo is refused.
-
-Cause: on a branch, the undo of a change of main is a three-way merge of texts (`plan_reverse` in repo/src/branch/undo.rs).
-It takes Bo's line for Al's, as it compares no identities."""
+"""Al's fix is merged. Bo's branch has the same fix and a line more, is kept against it, and is merged. Ada undoes Al's change on a branch.
+Right: Bo's lines stay, as they do on main. CONTROL=1: Bo's fix has another text."""
 
 from desk import *
 

@@ -32,7 +32,7 @@ struct Kind {
 struct Counts {
     keeps: usize,
     refused: usize,
-    /// Those that took out a function which both the file and the kept author had.
+    /// Those that took out a function which both the file and the kept author had, as one against an earlier keep can.
     overruling: usize,
     /// The calls that planning those keeps took, by kind.
     calls: BTreeMap<String, usize>,
@@ -145,7 +145,13 @@ impl Story<'_> {
             Err(error) => return Err(error.to_string()),
         };
         let after = self.read().await;
-        let has = BTreeSet::from_iter(self.parse(&after)?);
+        let sides = shown.contenders.iter().map(|it| {
+            let sides = it.sides.iter().map(|side| {
+                format!("\n  {}..{} {:?}\n    > {:?}", side.start, side.end, side.base, side.text)
+            });
+            format!("\n{}{}", if it.in_tree { '+' } else { '-' }, String::from_iter(sides))
+        });
+        let has = BTreeSet::from_iter(self.parse(&after).map_err(|fault| fault + &String::from_iter(sides))?);
         if is_keep && wish.iter().any(|it| had.contains(it) && !has.contains(it)) {
             counts.overruling += 1;
             self.told.push(format!("overruling: {has:?}"));
@@ -215,6 +221,7 @@ fn play_all(kind: Kind, usual: u64) -> Counts {
     }
     println!("{counts:?}");
     faults.sort_by_key(|it| it.find("it is mangled"));
+    assert!(counts.overruling * 100 <= counts.keeps, "{counts:?}");
     assert!(faults.is_empty(), "{} stories went wrong:\n\n{}", faults.len(), faults.join("\n\n"));
     counts
 }
@@ -223,6 +230,9 @@ fn play_all(kind: Kind, usual: u64) -> Counts {
 fn keeps_on_main_leave_whole_functions_and_are_seldom_refused() {
     let counts = play_all(Kind { on_branch: false, has_moves: false }, 200);
     assert!(counts.keeps > 200 && counts.refused * 200 <= counts.keeps, "{counts:?}");
+    // A search of a rival's log asks every node of a region.
+    let all = counts.calls.values().sum::<usize>();
+    assert!(counts.calls["log"] <= counts.keeps && 2 * all <= 7 * counts.keeps, "{counts:?}");
 }
 
 #[test]
@@ -234,11 +244,11 @@ fn keeps_on_a_branch_leave_whole_functions_and_are_seldom_refused() {
 #[test]
 fn keeps_on_main_leave_whole_functions_that_have_moved() {
     let counts = play_all(Kind { on_branch: false, has_moves: true }, 200);
-    assert!(counts.keeps > 200 && counts.refused * 5 <= counts.keeps, "{counts:?}");
+    assert!(counts.keeps > 200 && counts.refused * 10 <= counts.keeps, "{counts:?}");
 }
 
 #[test]
 fn keeps_on_a_branch_leave_whole_functions_that_have_moved() {
     let counts = play_all(Kind { on_branch: true, has_moves: true }, 200);
-    assert!(counts.keeps > 200 && counts.refused * 5 <= counts.keeps, "{counts:?}");
+    assert!(counts.keeps > 200 && counts.refused * 10 <= counts.keeps, "{counts:?}");
 }

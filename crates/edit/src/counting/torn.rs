@@ -3,7 +3,7 @@
 //! When a function moves, a diff may leave its `Ok(())` and `}` where they are, as the end of another. Their ids then belong
 //! to one function on one side and to another on the other, so a choice by ids can cut either up, though every text adds up.
 
-use ogv_core::{RepoPath, Result, fail};
+use ogv_core::{FileView, RepoPath, Result, fail};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::counting::merged_file::{counted, quoted};
@@ -52,7 +52,7 @@ pub(crate) fn refuse_tearing(
 ) -> Result<()> {
     let [earlier, sides] = [earlier, sides].map(|all| Vec::from_iter(all.iter().map(|it| Passage::of(it))));
     let merged = Passage::of(merged);
-    let all = sides.iter().chain([&merged]).flat_map(|it| &it.places);
+    let all = earlier.iter().chain(&sides).chain([&merged]).flat_map(|it| &it.places);
     let repeated = FxHashSet::from_iter(all.filter(|it| it.1.is_none()).map(|it| *it.0));
     let is_repeated = |text: &[u8]| repeated.contains(text) || !is_worded(text);
     let has_paragraphs = merged.places.contains_key(&b""[..]);
@@ -99,23 +99,24 @@ pub(crate) fn depth<'l, 'a: 'l>(lines: impl IntoIterator<Item = &'l Line<'a>>) -
     bytes.map(|byte| isize::from(*byte == b'{') - isize::from(*byte == b'}')).sum()
 }
 
-/// Refuses a `merged` file whose braces do not pair up, if those of the file `now` do, and the kept sides have `wanted` no
-/// more [`depth`]. If a line that is not repeated has `moved`, it has the end of a block without its start, or the reverse.
+/// Whether a line that is not repeated is among the `moved` ones.
+pub(crate) fn has_rare_one(moved: &FxHashSet<&[u8]>, now: &[Line]) -> bool {
+    let mut counts = FxHashMap::from_iter(moved.iter().map(|text| (*text, 0)));
+    now.iter().for_each(|line| _ = counts.entry(counted(&line.text)).and_modify(|count| *count += 1));
+    counts.values().any(|count| *count <= 1)
+}
+
+/// Refuses a decision that adds to a file's [`depth`], if its braces pair up `now`, and none of the `parties` has added any.
+/// It would leave the end of a block without its start, or the reverse.
 pub(crate) fn refuse_stray_braces(
-    moved: &FxHashSet<&[u8]>,
-    (now, wanted): (&[Line], isize),
-    merged: &[&Line],
-    path: &RepoPath,
+    made: isize,
+    mut parties: impl Iterator<Item = isize>,
+    now: &FileView,
 ) -> Result<()> {
-    let made = depth(merged.iter().copied());
-    let has_moved = || {
-        let mut counts = FxHashMap::from_iter(moved.iter().map(|text| (*text, 0)));
-        now.iter().for_each(|line| _ = counts.entry(counted(&line.text)).and_modify(|count| *count += 1));
-        counts.values().any(|count| *count <= 1)
-    };
-    if made != 0 && wanted == 0 && depth(now) == 0 && has_moved() {
+    let count = |brace| now.lines.text.iter().filter(|byte| **byte == brace).count();
+    if made != 0 && parties.all(|it| it == 0) && count(b'{') == count(b'}') && count(b'{') > 0 {
         fail!(
-            Ambiguous, "this would leave an odd {:?} in {path:?}, of a block which may have been moved", if made > 0 { '{' } else { '}' };
+            Ambiguous, "this would leave an odd {:?} in {:?}, of a block which may have been moved or split", if made > 0 { '{' } else { '}' }, now.last_entry.path;
             "give the merged file"
         );
     }

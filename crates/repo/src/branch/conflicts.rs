@@ -29,6 +29,8 @@ pub(super) struct Contest {
     pub beneath: Vec<Stuck>,
     /// If it has no stuck edit, the files that keep it from its path.
     pub occupants: Vec<FileView>,
+    /// Then a keep replaces all of it.
+    pub is_generated: bool,
 }
 
 /// A contender, before its author and message are known.
@@ -113,7 +115,8 @@ impl Snapshot {
         }
         let stuck = at.stuck(&file).await?;
         let beneath = at.stuck_beneath(&stuck, &file).await?;
-        Ok(Contest { at: at.clone(), id, stuck, beneath, file, occupants })
+        let is_generated = self.rules().await?.is_generated(&last_path(&file, &stuck));
+        Ok(Contest { at: at.clone(), id, stuck, beneath, file, occupants, is_generated })
     }
 
     pub(super) async fn report_contest(&self, contest: &Contest, has_sides: bool) -> Result<Conflict> {
@@ -236,7 +239,9 @@ impl Contest {
         let held = Vec::from_iter(held.iter().flat_map(|it| &it.stretches).map(|[.., at]| at));
         let mut met = stretches_of(Some(&change), Some(now));
         met.retain(|[.., at]| {
-            held.is_empty() || held.iter().any(|it| it.start <= at.end && at.start <= it.end)
+            self.is_generated
+                || held.is_empty()
+                || held.iter().any(|it| it.start <= at.end && at.start <= it.end)
         });
         let party = |(source, stretches): (&Source, _)| {
             let mut change = change.clone();

@@ -79,6 +79,15 @@ pub fn check(truth: &mut Truth, history: &History, counts: &mut Counts) -> Resul
         Scene::at(truth, cut)?.check(&mut exceptions).with_context(|| format!("at {cut:?}"))?;
     }
     let scene = Scene::at(truth, &all)?;
+    let firm = scene.attempts.values().filter(|attempt| attempt.is_firm());
+    let firm = BTreeSet::from_iter(firm.flat_map(|attempt| &attempt.edits).map(|(id, _)| *id));
+    for (_, edit) in history.landings.iter().flat_map(|landing| &landing.applied) {
+        ensure!(
+            firm.contains(edit) || !scene.ops[&edit.op].op.is_claimed(),
+            "Lasting: {edit:?} was reported as landed, and is voided{}",
+            scene.story_of_claim(truth, edit.op)
+        );
+    }
     scene.check(&mut exceptions).context("at the end")?;
     for (id, attempt) in &scene.attempts {
         ensure!(

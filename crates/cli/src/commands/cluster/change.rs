@@ -13,7 +13,7 @@ use ogv_server::{ClusterDir, Config, Host, check_distinct, node_named};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
-use super::{connect, local, outlive, plan};
+use super::{connect, local, marks, outlive, plan};
 use crate::context::Context;
 use crate::output;
 
@@ -69,6 +69,9 @@ pub struct Retire {
     /// Its number, as `cluster status` shows
     #[arg(long)]
     group: usize,
+    /// Retire it though a seat is down. Until all its seats have run together, a second that fails stops changes to several files
+    #[arg(long)]
+    force: bool,
 }
 
 /// Give a node's place to a machine at another address
@@ -152,7 +155,7 @@ async fn seat_ready(client: &Client, is_free: impl Fn(&Layout, NodeId) -> bool) 
     let (statuses, old) = (client.status().await?, client.cluster().layout());
     let is_ready = |id| statuses.iter().any(|it| it.node == id && it.health == Health::Ready);
     change(client, Force::default(), |layout| {
-        layout.open_groups(|id| is_ready(id) && is_free(&old.layout, id));
+        marks::open_groups(layout, &statuses, |id| is_free(&old.layout, id));
         if layout.outlive() == Outlive::Growing && old.layout.members().all(is_ready) {
             layout.set_outlive(Outlive::Region);
         }
@@ -201,26 +204,30 @@ pub async fn replace(args: Replace, cx: &Context) -> Result<()> {
 pub async fn retire(args: Retire, cx: &Context) -> Result<()> {
     let client = connect(args.dir.as_deref(), cx).await?;
     let (before, statuses) = (client.cluster().layout().layout.groups.len(), client.status().await?);
+    let old = client.cluster().layout();
+    let Some(group) = old.layout.groups.get(args.group) else {
+        fail!(NotFound, "the cluster has no group {}; `ogv cluster status` lists them", args.group);
+    };
+    let is_down =
+        |id: &&NodeId| statuses.iter().any(|it| it.node == **id && it.health == Health::Unreachable);
+    let down = Vec::from_iter(group.seats.iter().filter(is_down).map(|&id| &old.layout.node(id).name));
+    for name in &down {
+        let risk = format!(
+            "{name} is down; until all seats of group {} have run together, changes to several files need most of them",
+            args.group
+        );
+        if !args.force && !group.retired {
+            fail!(Invalid, "nothing is retired, as {risk}"; "start or replace it first, or give --force");
+        }
+        output::warn(&risk);
+    }
     let layout = change(&client, Force::default(), |layout| {
-        let Some(group) = layout.groups.get_mut(args.group) else {
-            fail!(NotFound, "the cluster has no group {}; `ogv cluster status` lists them", args.group);
-        };
-        group.retired = true;
-        layout.open_groups(|id| statuses.iter().any(|it| it.node == id && it.health == Health::Ready));
+        layout.groups[args.group].retired = true;
+        marks::open_groups(layout, &statuses, |_| true);
         Ok(())
     })
     .await?;
     let opened = Vec::from_iter(before..layout.layout.groups.len());
-    let is_down =
-        |id: &&NodeId| statuses.iter().any(|it| it.node == **id && it.health == Health::Unreachable);
-    let down = layout.layout.groups[args.group].seats.iter().filter(is_down);
-    let down = Vec::from_iter(down.map(|&id| &layout.layout.node(id).name));
-    for name in &down {
-        output::warn(&format!(
-            "{name} is down; until all seats of group {} have run together, changes to several files need most of them",
-            args.group
-        ));
-    }
     cx.print(&json!({"layout_version": layout.layout.version, "opened": opened, "down": down}), |out| {
         writeln!(out, "Group {} takes no more writes. Keep its nodes running.", args.group)?;
         for group in &opened {
@@ -243,11 +250,11 @@ pub async fn rebalance(args: Rebalance, cx: &Context) -> Result<()> {
         let name_only = Wanted { lines: Some(0..0), ..Wanted::default() };
         hot.insert(Shard::of_file(client.read(Target::Path(path.as_str().into()), name_only).await?.file));
     }
-    await_ready(&client, &[], cx.timeout.unwrap_or(local::PATIENCE)).await?;
+    await_ready(&client, Spared::Drained(&drained), cx.timeout.unwrap_or(local::PATIENCE)).await?;
     let mut wanted = seat_ready(&client, |_, id| !drained.contains(&id)).await?.layout;
     wanted.spread_shards_with(&drained, &hot);
     wanted.check()?;
-    move_shards(&client, &wanted, &[], cx).await?;
+    move_shards(&client, &wanted, Spared::Drained(&drained), cx).await?;
     outlive::explain(&wanted);
     let value = json!({"layout_version": client.cluster().layout().layout.version});
     cx.print(&value, |out| Ok(writeln!(out, "Every node serves its share.")?))
@@ -266,7 +273,7 @@ pub async fn remove(args: Remove, cx: &Context) -> Result<()> {
     let shares = wanted.nodes.iter_mut().zip(spread.nodes);
     shares.filter(|(node, _)| short.contains(&node.region)).for_each(|(node, shared)| *node = shared);
     wanted.check()?;
-    move_shards(&client, &wanted, &leaving, cx).await?;
+    move_shards(&client, &wanted, Spared::Leaving(&leaving), cx).await?;
     let layout = change(&client, Force::default(), |layout| {
         leaving.iter().for_each(|&id| layout.remove(id));
         Ok(())
@@ -283,12 +290,20 @@ pub async fn remove(args: Remove, cx: &Context) -> Result<()> {
     })
 }
 
-/// Gives the nodes their `wanted` shards, and waits until all but the `leaving` serve them.
-async fn move_shards(client: &Client, wanted: &Layout, leaving: &[NodeId], cx: &Context) -> Result<()> {
+/// The nodes that are to serve no files, and so need not be ready.
+#[derive(Clone, Copy)]
+enum Spared<'a> {
+    /// They must answer, but may stay `recovering`, as on a full disk.
+    Drained(&'a [NodeId]),
+    Leaving(&'a [NodeId]),
+}
+
+/// Gives the nodes their `wanted` shards, and waits until they serve them.
+async fn move_shards(client: &Client, wanted: &Layout, spared: Spared<'_>, cx: &Context) -> Result<()> {
     let patience = cx.timeout.unwrap_or(local::PATIENCE);
     // One region at a time, so that the others have their whole strength.
     for region in wanted.regions() {
-        await_ready(client, leaving, patience).await?;
+        await_ready(client, spared, patience).await?;
         change(client, Force::default(), |layout| {
             let moved = layout.nodes.iter_mut().zip(&wanted.nodes).filter(|(node, _)| node.region == region);
             moved.for_each(|(node, wanted)| node.shards = wanted.shards);
@@ -296,7 +311,7 @@ async fn move_shards(client: &Client, wanted: &Layout, leaving: &[NodeId], cx: &
         })
         .await?;
     }
-    await_ready(client, leaving, patience).await
+    await_ready(client, spared, patience).await
 }
 
 /// The directory, brought up to the running cluster's layout. Nodes that were put back from snapshots are brought up to
@@ -357,8 +372,15 @@ async fn hand_over(cluster: &ClusterDir, hosts: &[Host], cx: &Context) -> Result
     local::start(cluster, cx).await
 }
 
-/// Waits until every node but the `leaving` has the newest layout, and serves its own shards.
-async fn await_ready(client: &Client, leaving: &[NodeId], patience: Duration) -> Result<()> {
+/// Waits until every node has the newest layout, and serves its own shards.
+async fn await_ready(client: &Client, spared: Spared<'_>, patience: Duration) -> Result<()> {
+    let (drained, leaving) = match spared {
+        Spared::Drained(nodes) => (nodes, &[][..]),
+        Spared::Leaving(nodes) => (&[][..], nodes),
+    };
+    let serves = |it: &NodeStatus| {
+        it.health == Health::Ready || it.health == Health::Recovering && drained.contains(&it.node)
+    };
     let (layout, started) = (&client.cluster().layout().layout, Instant::now());
     let bar = output::progress("Nodes that serve their share");
     let staying = BTreeSet::from_iter(layout.members().filter(|id| !leaving.contains(id)));
@@ -366,7 +388,7 @@ async fn await_ready(client: &Client, leaving: &[NodeId], patience: Duration) ->
     loop {
         let mut late = client.status().await?;
         late.retain(|status| staying.contains(&status.node));
-        late.retain(|status| status.health != Health::Ready || status.layout_version < layout.version);
+        late.retain(|status| !serves(status) || status.layout_version < layout.version);
         bar.set_position((staying.len() - late.len()) as u64);
         match late.first() {
             None => return Ok(()),

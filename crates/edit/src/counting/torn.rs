@@ -52,7 +52,7 @@ pub(crate) fn refuse_tearing(
 ) -> Result<()> {
     let [earlier, sides] = [earlier, sides].map(|all| Vec::from_iter(all.iter().map(|it| Passage::of(it))));
     let merged = Passage::of(merged);
-    let all = earlier.iter().chain(&sides).chain([&merged]).flat_map(|it| &it.places);
+    let all = sides.iter().chain([&merged]).flat_map(|it| &it.places);
     let repeated = FxHashSet::from_iter(all.filter(|it| it.1.is_none()).map(|it| *it.0));
     let is_repeated = |text: &[u8]| repeated.contains(text) || !is_worded(text);
     let has_paragraphs = merged.places.contains_key(&b""[..]);

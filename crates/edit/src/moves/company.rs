@@ -50,10 +50,11 @@ pub(crate) fn makers(view: &FileView) -> impl Fn(Range<usize>) -> Vec<OpId> {
     }
 }
 
-/// The texts that may have moved in a file, given its lines `now`, those that are `coming`, and what has been cut from it. Of several equal lines,
-/// one that `is_old` tells nothing.
+/// The texts that may have moved in a file, given its lines `now`, those that are `coming`, and what has been cut from it.
+/// Of several equal lines, one that `is_old` tells nothing.
 ///
-/// Such a text has gone or come with no word that only its block has. Or one edit has both cut and written it.
+/// Such a text has gone or come with no word that only its block has, or in one that shares [much](pasted_in) with another.
+/// Or one edit has both cut and written it.
 pub(crate) fn may_have_moved<'l, 'a>(
     [now, coming]: [Vec<&'l Line<'a>>; 2],
     cuts: &[Cut<'l, 'a>],
@@ -66,7 +67,11 @@ pub(crate) fn may_have_moved<'l, 'a>(
         let (first, standing, has_twin) = known.entry(text(line)).or_insert((line.id(), 0, false));
         (*standing, *has_twin) = (*standing + stands, *has_twin || *first != line.id());
     }
-    let is_bare = |block: &[&'l Line<'a>]| !block.iter().any(|it| is_worded(&it.text) && !known[text(it)].2);
+    let is_bare = |block: &[&'l Line<'a>]| {
+        block.iter().all(|it| !is_worded(&it.text) || known[text(it)].2)
+            || pasted_in(block.iter().map(|it| &it.text[..]), |it| matches!(known[&it], (_, ..=1, true)))
+                .is_some()
+    };
     let blocks = cuts.iter().map(|it| &it.lines).chain([&now, &coming]);
     let bare = blocks.flat_map(|it| it.chunk_by(|a, b| writer(a) == writer(b))).filter(|it| is_bare(it));
     let pasted = bare.flatten().filter(|it| known[text(it)].1 <= 1 || it.id().is_none_or(|id| !is_old(&id)));
@@ -86,14 +91,18 @@ pub(crate) fn may_have_moved<'l, 'a>(
     pasted.chain(cut).chain(by_its_writer).map(|it| text(it)).collect()
 }
 
-/// A line of a new block that `was_cut` elsewhere, if so many were that this is no chance: half of its words, or three.
+/// A line of a block that another `shares`, if it shares so many that this is no chance: most of those with words, or four, or
+/// an outermost one together with the next, as the start of a function is. Similar functions often share two or three others.
 pub(crate) fn pasted_in<'t>(
     block: impl Iterator<Item = &'t [u8]>,
-    was_cut: impl Fn(&[u8]) -> bool,
+    shares: impl Fn(&'t [u8]) -> bool,
 ) -> Option<&'t [u8]> {
-    let words = Vec::from_iter(block.map(counted).filter(|it| is_worded(it)));
-    let old = Vec::from_iter(words.iter().filter(|it| was_cut(it)));
-    old.first().map(|it| **it).filter(|_| 2 * old.len() >= words.len().min(5))
+    let words = Vec::from_iter(block.map(counted).filter(|it| is_worded(it)).map(|it| (it, shares(it))));
+    let (first, shared) = (words.iter().find(|it| it.1)?.0, words.iter().filter(|it| it.1).count());
+    let indent = |text: &[u8]| text.len() - text.trim_ascii_start().len();
+    let least = words.iter().map(|it| indent(it.0)).min()?;
+    let has_start = words.windows(2).any(|it| it[0].1 && it[1].1 && indent(it[0].0) == least);
+    (2 * shared > words.len().min(7) || words.len() == 2 || has_start).then_some(first)
 }
 
 /// The texts with no letter or digit, such as `}`, that a change has moved with no word beside them. It is given as its

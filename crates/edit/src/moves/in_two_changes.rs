@@ -16,6 +16,7 @@ use crate::deciding::contest::{in_tree, sides};
 use crate::deciding::held_versions::Version;
 use crate::moves::across_files::{LineMoves, Move, Step};
 use crate::moves::changed_texts::changed;
+use crate::moves::company::pasted_in;
 use crate::moves::elsewhere::{edit_in, taken};
 use crate::moves::in_decision::{ByText, shown};
 use crate::plan::facts::{Facts, Planning, Related, all};
@@ -122,6 +123,7 @@ impl Step {
             let ends = self.hunks.iter().map(|hunk| {
                 let (own, other) = end(hunk);
                 End {
+                    lines: &hunk[side],
                     texts: &(&worded(&hunk[side]) - &worded(&hunk[1 - side])) - &elsewhere,
                     is_bare: other == 0,
                     is_plain: mostly(own, other),
@@ -161,6 +163,7 @@ impl Step {
 
 /// What one hunk removes, or what it adds.
 struct End<'s> {
+    lines: &'s [Bytes],
     texts: Texts<'s>,
     /// It does nothing else.
     is_bare: bool,
@@ -172,6 +175,7 @@ impl LineMoves {
     /// Takes in what an edit has moved together with one of `others`, which are of other changes.
     ///
     /// Two changes often have some line in common. So one hunk must have most of the edit's, or be wholly a part of it.
+    /// Within one file, [much](pasted_in) of either will do.
     pub fn add_in_two_changes<'s>(&mut self, own: &Step, others: impl IntoIterator<Item = &'s Step>) {
         let ends = [false, true].map(|it| own.ends(it));
         for other in others {
@@ -182,8 +186,16 @@ impl LineMoves {
                 let plain = ends[side].iter().filter(|it| it.is_plain || is_here);
                 for (end, far) in plain.flat_map(|end| theirs[1 - side].iter().map(move |far| (end, far))) {
                     let shared = &end.texts & &far.texts;
+                    let is_much = |it: &End| {
+                        shared.len() > 1
+                            && pasted_in(it.lines.iter().map(|it| &it[..]), |it| shared.contains(it))
+                                .is_some()
+                    };
                     let is_within = far.is_bare && shared == far.texts;
-                    if 2 * shared.len() > end.texts.len() || is_within {
+                    if 2 * shared.len() > end.texts.len()
+                        || is_within
+                        || is_here && (is_much(end) || is_much(far))
+                    {
                         let is_clean = is_within && (is_here || end.is_bare && end.texts == shared);
                         let found =
                             Move { left: vec![left], arrived: vec![arrived], is_clean, is_reset: false };

@@ -91,8 +91,8 @@ pub(crate) fn may_have_moved<'l, 'a>(
     pasted.chain(cut).chain(by_its_writer).map(|it| text(it)).collect()
 }
 
-/// A line of a block that another `shares`, if it shares so many that this is no chance: most of those with words, or four, or
-/// an outermost one together with the next, as the start of a function is. Similar functions often share two or three others.
+/// A line of a block that another `shares`, if it shares so many that this is no chance: all its words but one, or five, or
+/// an outermost one together with the next, as the start of a function is. Similar functions often share a few others.
 pub(crate) fn pasted_in<'t>(
     block: impl Iterator<Item = &'t [u8]>,
     shares: impl Fn(&'t [u8]) -> bool,
@@ -102,7 +102,7 @@ pub(crate) fn pasted_in<'t>(
     let indent = |text: &[u8]| text.len() - text.trim_ascii_start().len();
     let least = words.iter().map(|it| indent(it.0)).min()?;
     let has_start = words.windows(2).any(|it| it[0].1 && it[1].1 && indent(it[0].0) == least);
-    (2 * shared > words.len().min(7) || words.len() == 2 || has_start).then_some(first)
+    (shared + 1 >= words.len().min(6) || has_start).then_some(first)
 }
 
 /// The texts with no letter or digit, such as `}`, that a change has moved with no word beside them. It is given as its

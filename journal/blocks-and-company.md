@@ -46,3 +46,5 @@ The log is now searched last, and only for a hunk that the decision takes back. 
 - The first check for torn blocks asked only that both sides agree on a line's neighbours. That refused single lines that had moved away from a `}`.
 - Braces pair up by chance in random code. So all sides must leave them paired.
 - One word of its own cleared a whole block. A tester showed that a function which is cut, and pasted with one line changed, was then lost or doubled.
+  Now a block counts if another has all its words but one, or five, or its start. The figures above are from before that. It has a price, as nothing tells such a paste from a near copy:
+  among the test's 40 functions, which were picked for their shared lines, refusals rose from none of 628 to 5.

@@ -48,3 +48,7 @@ The log is now searched last, and only for a hunk that the decision takes back. 
 - One word of its own cleared a whole block. A tester showed that a function which is cut, and pasted with one line changed, was then lost or doubled.
   Now a block counts if another has all its words but one, or five, or its start. The figures above are from before that. It has a price, as nothing tells such a paste from a near copy:
   among the test's 40 functions, which were picked for their shared lines, refusals rose from none of 628 to 5.
+
+On real nodes, another load of this project's functions then had none mangled and 2% refused, of 476 keeps on main and 450 on a branch. It had 9% and 12% refused before.
+
+A tester read the two older tests that this changed. The count's unit tests had become weaker, and were mended. `removal-just-below-a-change-is-shown-in-its-place.py` still checks its listing, but no longer where a keep restores a line.

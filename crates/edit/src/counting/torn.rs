@@ -3,7 +3,7 @@
 //! When a function moves, a diff may leave its `Ok(())` and `}` where they are, as the end of another. Their ids then belong
 //! to one function on one side and to another on the other, so a choice by ids can cut either up, though every text adds up.
 
-use ogv_core::{RepoPath, Result, fail};
+use ogv_core::{FileView, RepoPath, Result, fail};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::counting::merged_file::{counted, quoted};
@@ -42,8 +42,8 @@ impl<'l, 'a> Passage<'l, 'a> {
     }
 }
 
-/// Refuses a `merged` file in which a `moved` line lacks repeated lines that it has beside it on all `sides`, and that have
-/// moved with it. The `earlier` versions may show that too.
+/// Refuses a `merged` file in which a line lacks repeated lines that it has beside it on all `sides`. Those must have
+/// been the end of its paragraph, or have followed it when it `moved`, which the `earlier` versions may show too.
 pub(crate) fn refuse_tearing(
     moved: &FxHashSet<&[u8]>,
     [earlier, sides]: [&[Vec<&Line>]; 2],
@@ -55,6 +55,7 @@ pub(crate) fn refuse_tearing(
     let all = sides.iter().chain([&merged]).flat_map(|it| &it.places);
     let repeated = FxHashSet::from_iter(all.filter(|it| it.1.is_none()).map(|it| *it.0));
     let is_repeated = |text: &[u8]| repeated.contains(text) || !is_worded(text);
+    let has_paragraphs = merged.places.contains_key(&b""[..]);
     let is_torn = |text: &[u8], step| {
         let mut rows = Vec::from_iter(sides.iter().filter_map(|it| Some(it.beside(text, step)?.1)));
         let mut agreed = std::iter::from_fn(|| {
@@ -66,14 +67,24 @@ pub(crate) fn refuse_tearing(
         while let Some(next) = wanted.last().filter(|it| is_repeated(it)).and_then(|_| agreed.next()) {
             wanted.push(next);
         }
-        let places = earlier.iter().chain(&sides).filter_map(|it| it.beside(text, step));
-        let alike = places.filter_map(|(id, mut row)| (row.next()? == *wanted.first()?).then_some(id));
-        FxHashSet::from_iter(alike).len() > 1
-            && merged.beside(text, step).is_some_and(|(_, row)| !row.take(wanted.len()).eq(wanted))
+        let row =
+            Vec::from_iter(merged.beside(text, step).into_iter().flat_map(|it| it.1).take(wanted.len()));
+        let have_followed = || {
+            let places = earlier.iter().chain(&sides).filter_map(|it| it.beside(text, step));
+            let alike = places.filter_map(|(id, mut row)| (row.next()? == wanted[0]).then_some(id));
+            FxHashSet::from_iter(alike).len() > 1
+        };
+        let is_cut_short =
+            has_paragraphs && wanted.starts_with(&row) && wanted.iter().all(|it| is_repeated(it));
+        row != wanted && (is_cut_short || moved.contains(text) && have_followed())
     };
-    let texts = merged.lines.iter().map(|it| counted(&it.text));
-    let mut texts = texts.filter(|it| moved.contains(it) && !repeated.contains(it));
-    if let Some(text) = texts.find(|it| is_torn(it, 1) || is_torn(it, -1)) {
+    let is_outermost =
+        |text: &[u8], step| merged.beside(text, step).is_some_and(|(_, mut row)| row.all(is_repeated));
+    let is_suspect = |text: &[u8], step| moved.contains(text) || has_paragraphs && is_outermost(text, step);
+    let mut texts = merged.lines.iter().map(|it| counted(&it.text)).filter(|it| !is_repeated(it));
+    if let Some(text) =
+        texts.find(|it| [1, -1].into_iter().any(|step| is_suspect(it, step) && is_torn(it, step)))
+    {
         fail!(
             Ambiguous, "this would part the line {:?} of {path:?}, which may have been moved, from its block", quoted(text);
             "give the merged file"
@@ -88,23 +99,24 @@ pub(crate) fn depth<'l, 'a: 'l>(lines: impl IntoIterator<Item = &'l Line<'a>>) -
     bytes.map(|byte| isize::from(*byte == b'{') - isize::from(*byte == b'}')).sum()
 }
 
-/// Refuses a `merged` file whose braces do not pair up, if those of the file `now` do, and the kept sides have `wanted` no
-/// more [`depth`]. If a line that is not repeated has `moved`, it has the end of a block without its start, or the reverse.
+/// Whether a line that is not repeated is among the `moved` ones.
+pub(crate) fn has_rare_one(moved: &FxHashSet<&[u8]>, now: &[Line]) -> bool {
+    let mut counts = FxHashMap::from_iter(moved.iter().map(|text| (*text, 0)));
+    now.iter().for_each(|line| _ = counts.entry(counted(&line.text)).and_modify(|count| *count += 1));
+    counts.values().any(|count| *count <= 1)
+}
+
+/// Refuses a decision that adds to a file's [`depth`], if its braces pair up `now`, and none of the `parties` has added any.
+/// It would leave the end of a block without its start, or the reverse.
 pub(crate) fn refuse_stray_braces(
-    moved: &FxHashSet<&[u8]>,
-    (now, wanted): (&[Line], isize),
-    merged: &[&Line],
-    path: &RepoPath,
+    made: isize,
+    mut parties: impl Iterator<Item = isize>,
+    now: &FileView,
 ) -> Result<()> {
-    let made = depth(merged.iter().copied());
-    let has_moved = || {
-        let mut counts = FxHashMap::from_iter(moved.iter().map(|text| (*text, 0)));
-        now.iter().for_each(|line| _ = counts.entry(counted(&line.text)).and_modify(|count| *count += 1));
-        counts.values().any(|count| *count <= 1)
-    };
-    if made != 0 && wanted == 0 && depth(now) == 0 && has_moved() {
+    let count = |brace| now.lines.text.iter().filter(|byte| **byte == brace).count();
+    if made != 0 && parties.all(|it| it == 0) && count(b'{') == count(b'}') && count(b'{') > 0 {
         fail!(
-            Ambiguous, "this would leave an odd {:?} in {path:?}, of a block which may have been moved", if made > 0 { '{' } else { '}' };
+            Ambiguous, "this would leave an odd {:?} in {:?}, of a block which may have been moved or split", if made > 0 { '{' } else { '}' }, now.last_entry.path;
             "give the merged file"
         );
     }

@@ -45,6 +45,7 @@ A model grouped them by the cause that each case's page states. The groups were 
 |---|---|
 | [What 0.7 starts from](what-0.7-starts-from.md) | Which work after 0.6.0 was kept, and why six of its scripts had failed |
 | [Disks that may lack the past](disks-that-may-lack-the-past.md) | When a group may speak for the time before its start |
+| [Blocks and their company](blocks-and-company.md) | What ids decide in a keep, what text still does, and why most of the trial was left out |
 | [Weighing in bytes](weighing-in-bytes.md) | How a node bounds what a client can size, and what admission refuses for the smallest node |
 | [A push goes on from the last](further-pushes.md) | What a second push saves, why it closes last, and pushes that cross |
 | [Where a file was seen](where-a-file-was-seen.md) | How a working copy tells a sandbox's mask from a delete |

@@ -286,8 +286,18 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [Keeping in a crowded conflict spares the lines beside it](a-crowded-keep-spares-lines-beside.md)
 - [A decision does not double a file that was joined to another](a-decision-does-not-double-a-joined-file.md)
 - [A decision that is made again takes nothing unseen](a-decision-made-again-takes-nothing-unseen.md)
+- [A decision tears a moved function](a-decision-tears-a-moved-function.md)
 - [A drop between an undo's steps loses nothing](a-drop-between-an-undos-steps-loses-nothing.md)
 - [A held change names each author](a-held-change-names-each-author.md)
+- [A keep brings back an undone copy](a-keep-brings-back-an-undone-copy.md)
+- [A keep cuts up a bystander's function](a-keep-cuts-up-a-bystanders-function.md)
+- [A keep depends on its node's cache](a-keep-depends-on-its-nodes-cache.md)
+- [A keep is refused for a common line](a-keep-is-refused-for-a-common-line.md)
+- [A keep leaves the changed line of a move](a-keep-leaves-the-changed-line-of-a-move.md)
+- [A keep leaves the end of a deleted function](a-keep-leaves-the-end-of-a-deleted-function.md)
+- [A keep loses a function that was pasted with a change](a-keep-loses-a-function-that-was-pasted-with-a-change.md)
+- [A keep loses a line that left a like one behind](a-keep-loses-a-line-that-left-a-like-one-behind.md)
+- [A keep takes a function that came with a rewrite](a-keep-takes-a-function-that-came-with-a-rewrite.md)
 - [A chain that is kept is not called dropped](a-kept-chain-is-not-called-dropped.md)
 - [A kept change gives a regular file again](a-kept-change-gives-a-regular-file-again.md)
 - [A kept change has every edit of its new file](a-kept-change-has-every-edit-of-its-new-file.md)
@@ -311,6 +321,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A typed merge looks in the contested file](a-replace-looks-in-the-contested-file.md)
 - [A second kept change finds the file that the first made](a-second-kept-change-finds-the-new-file.md)
 - [A side says who deleted its lines](a-side-says-who-deleted-its-lines.md)
+- [A side shows a moved line twice](a-side-shows-a-moved-line-twice.md)
 - [A side that is kept again has its lines](a-side-that-is-kept-again-has-its-lines.md)
 - [A side that is kept again is kept whole](a-side-that-is-kept-again-is-kept-whole.md)
 - [A splice beside a replace hits its own record](a-splice-beside-a-replace-hits-its-record.md)
@@ -433,6 +444,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A line that is moved twice is doubled](a-line-that-is-moved-twice-is-doubled.md)
 - [A saved undo is not reported as too large](a-saved-undo-is-not-too-large.md)
 - [An earlier undo counts whenever it stands](an-earlier-undo-counts-whenever-it-stands.md)
+- [An undo on a branch takes another's equal line](an-undo-on-a-branch-takes-anothers-equal-line.md)
 - [Any undo moves a directory back](any-undo-moves-a-directory-back.md)
 - [An undo by author follows a new file that was held again and moved](author-undo-follows-a-moved-file.md)
 - [An undo does not join a binary to text](binary-is-not-joined-to-text.md)
@@ -645,6 +657,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [`/v1/outcome` answers at the cut that it is given](outcome-at-a-cut.md)
 - [A pick takes an edit that was sent twice](pick-takes-an-edit-that-was-sent-twice.md)
 - [A refused land with `each_file` saves nothing](refused-each-file-land-saves-nothing.md)
+- [A refused submit is not given a namesake's merge](refused-submit-is-not-given-a-namesakes-merge.md)
 - [A removal that is merged at a moved place is not called dropped](removal-merged-at-a-moved-place-is-not-called-dropped.md)
 - [A repeat fails after a fault that follows the acknowledgement](repeat-succeeds-after-a-fault-that-follows-the-acknowledgement.md)
 - [A repeat is told from a new request with the same words](repeated-protect-applies-once.md)
@@ -686,12 +699,16 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [An edit of a note reads alike everywhere](edit-of-a-note-reads-alike-everywhere.md)
 - [A false blob stops only its file](false-blob-stops-only-its-file.md)
 - [A full log disk stops no node](full-log-disk-stops-no-node.md)
+- [HTTP deletes a file of many short lines](http-deletes-a-file-of-many-short-lines.md)
+- [HTTP drafts of deep paths stop no node](http-drafts-of-deep-paths-stop-no-node.md)
+- [HTTP drafts of many lines stop no node](http-drafts-of-many-lines-stop-no-node.md)
 - [The HTTP log of long messages fits in memory](http-log-of-long-messages-fits-in-memory.md)
 - [HTTP readers of a large branch fit in memory](http-readers-of-a-large-branch-fit-in-memory.md)
 - [An undo or a pick by HTTP fits in memory](http-undo-and-pick-fit-in-memory.md)
 - [An undo by HTTP counts the operations that it reads](http-undo-counts-the-operations-it-reads.md)
 - [An idle node takes a large post](idle-node-takes-a-large-post.md)
 - [An import of a large tree stops no node](import-of-a-large-tree-stops-no-node.md)
+- [Inputs near the limits stop no node](inputs-near-the-limits-stop-no-node.md)
 - [Keys with many paths stop no node](keys-with-many-paths-stop-no-node.md)
 - [A large `.gitattributes` is read in part](large-gitattributes-is-read-in-part.md)
 - [The log works after wide changes](log-works-after-wide-changes.md)
@@ -699,6 +716,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A long chain of held edits is no quick read](long-chain-is-no-quick-read.md)
 - [Many JSON values stop no process](many-json-values-stop-no-process.md)
 - [Many tests of one branch break no list](many-tests-of-one-branch-break-no-list.md)
+- [A merge into a file of many lines stops no node](merge-into-a-file-of-many-lines-stops-no-node.md)
 - [The merge of a wide branch stops no node](merge-of-a-wide-branch-stops-no-node.md)
 - [A merge of many changes to one file lands](merge-of-many-changes-to-one-file-lands.md)
 - [A merge that only moves a large directory lands](merge-that-only-moves-a-large-directory-lands.md)
@@ -710,6 +728,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [Readers of large files fit in memory](readers-of-large-files-fit-in-memory.md)
 - [Readers of one large file fit in memory](readers-of-one-large-file-fit-in-memory.md)
 - [A regenerated file stops no node](regenerated-file-stops-no-node.md)
+- [The repeat of a landed edit is not too large](repeat-of-a-landed-edit-is-not-too-large.md)
 - [Repeated directory moves are refused](repeated-directory-moves-are-refused.md)
 - [A slow download finishes](slow-download-finishes.md)
 - [A small node serves binaries](small-node-serves-binaries.md)
@@ -1111,6 +1130,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 ### Branches and review
 
 - [A queue fails every branch once its cache is cleared](a-cleared-cache-fails-every-branch.md)
+- [A generated file's conflict hides what a keep removes](a-generated-files-conflict-hides-what-a-keep-removes.md)
 - [A branch at a tag of main was read as main](a-named-branch-is-read-at-a-tag.md)
 - [A test that is given with `--test` cannot run its program](a-named-test-cannot-run-its-program.md)
 - [A queue blames a branch for a part that main fails](a-partial-pass-vouches-for-main.md)

@@ -1,6 +1,6 @@
 # The promises of 0.6, listed afresh
 
-A model that wrote none of the product listed what the brief and the manual promise, and compared that with the judges. [The page on promises](../docs/promises.md) has the list and the last runs.
+A model that wrote none of the product listed what the brief and the manual promise, and compared that with the judges. [The page on promises](../docs/promises.md) has the list.
 
 ## What had no judge
 
@@ -38,3 +38,34 @@ The judge wanted the old line in the tree. It now asks instead that the file be 
 A session of 153 commands, written from 0.5's manual, ran with both releases. Every exit status and JSON field was compared, with its value unless that was an id, a time or a large number.
 Apart from a benchmark's measurements, 0.6 only adds fields. The session's repository, as 0.5.0 left it, is now one of the stored archives.
 0.5's `cluster plan` was run, but its nodes were not started: that takes `--new-disk` now, as the changelog says.
+
+## The last runs
+
+These ran on release builds, on one shared machine of 32 cores. A model that wrote none of the product listed the promises and made the runs.
+
+| Check | Commit | Seed | Faults | Result |
+|---|---|---|---|---|
+| [Promises](../docs/promises.md#the-check-of-promises), `global` | `3d98d28d` | 6611 | All 12 kinds | Nothing broken in 52,474 operations. One recovery was not judged. |
+| The same, for that recovery | `3d98d28d` | 6611 | Kills and a dissolve | The pace returned. In 16,464 operations, one keep was reported as broken, wrongly. |
+| Promises, `regional` | `3d98d28d` | 6612 | All 10 kinds | Nothing broken in 38,941 operations |
+| Promises, `global`, on a saturated machine | `2543be0e` | 7101 | All kinds | `errors_are_retryable` broke once, and 32 scenes were not read back |
+| Promises, `regional`, the same | `2543be0e` | 7102 | All kinds | `mirror_keeps_up` broke |
+| [History](../docs/promises.md#the-history-check), `global` | `3d98d28d` | 6613 | All 20 kinds | Nothing broken in 6,837 operations |
+| History, `regional` | `3d98d28d` | 6614 | All 20 kinds | Nothing broken in 5,570 operations |
+| History, from 0.5.0 through an upgrade | `04593fe9` | 6605 | 6 kinds | Nothing broken in 2,316 operations |
+| [The fleet and the races](../docs/promises.md#branches), both placements | `04593fe9` | 6607 | Kills, pauses and cuts | Nothing broken |
+
+`2543be0e` has the release's code. It differs from `3d98d28d` in that a keep searches further for a moved line.
+
+**Old data and programs.** On `3d98d28d`, the archives of every release from 0.1 to 0.5 open with the same digests. 0.5's two examples and its 144 tests of Python, MCP and the web page pass unchanged.
+A session of 153 commands from its manual gives the same exit statuses, and loses no JSON field. [The changelog](../CHANGELOG.md) lists what does break.
+
+**The misses.**
+
+- A mirror that is killed again and again, sooner than it can finish a round, makes no progress. In run 7102 it was then left alone, and still did not catch up in the time allowed. What it had was right. The cause is not known.
+- In run 7101, a command that the check had paused was ended by `SIGHUP`. The shell that started the check had ended just then, which is the likely cause.
+- 12 s after a dissolve, landings still took nearly three times as long, with hardly a core idle. That recovery has no verdict. Nor have two earlier runs on a saturated machine, in one of which 14 calls gave up.
+- A keep of a delete rightly removed its file, and `decisions_do_as_told` looked for one of that file's lines. That verdict is model-labelled.
+
+**Not judged.** The load was a few hundred operations a second, so these runs say nothing of the full size. The fault `upgrade` has one build play both releases.
+Neither an upgrade by regions nor a dissolve was made with `regional` placement. A killed process keeps its unsynced writes, so only the simulator tries a power failure. Nor was any promise judged that is marked *Tests* [below](../docs/promises.md#the-promises).

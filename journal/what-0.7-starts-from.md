@@ -21,3 +21,18 @@ What went: [`cluster dissolve`](dissolving-a-group.md), [`key rotate` and `repai
 | The two of a restart and a freeze, and that of slow disks | [A host that took much of their time](bugs/loads-on-a-host-that-takes-time.md) |
 
 **What we had missed.** That work was written as part of 0.6, so it had changed a stored file in a way that 0.6.0 misreads. A tester with both real builds found that within minutes. One build that plays both releases cannot.
+
+## What the testers of the first fixes found
+
+Each batch of fixes went to a tester who had not written it. Every batch had bred new bugs, although each had passed its own scripts.
+
+| Fixes | New bugs | The worst |
+|---|---|---|
+| Old disks and mount points | 3 | Interrupted changes stay pending while a copy is down. We kept that, with an alarm, as the old code voided landed changes. |
+| Memory and repeats | 3 | A refused `submit` was given a namesake's merge |
+| Keeps | 4 | A function that was cut, and pasted with a change, was lost where the keep had been refused |
+| Pushes | 5 | A secret in a file that an earlier push had made reached main |
+| Working copies | 3 | A backup that `cp` put back reverted six changes |
+| Wide changes | 1 | An edit of over three seconds was displaced |
+
+All but the first were mended. For keeps that cost refusals: the new test's cap went from 1 in 200 to 1 in 100, which we preferred to the loss. The mends have had a reader, but no tester.

@@ -443,14 +443,17 @@ def broken(h: History, judge: Judge) -> Counter[str]:
 
 
 def trial(name: str, judge: Judge, h: History, events: list[Event], before: int) -> None:
-    """Runs in a process of its own, and so spoils only its own copy of the record."""
+    """Runs in a process of its own, and so spoils only its own copy of the record.
+
+    Trials share their output, so each line is one write: `print` makes two if Python is unbuffered.
+    """
     try:
         SPOILERS[name](h)
     except StopIteration:
-        print(f"{name:28} has no case to spoil in this record")
+        sys.stdout.write(f"{name:28} has no case to spoil in this record\n")
         sys.exit(1)
     noticed = broken(History(events), judge)[name] > before
-    print(f"{name:28} {'noticed' if noticed else 'MISSED'}")
+    sys.stdout.write(f"{name:28} {'noticed' if noticed else 'MISSED'}\n")
     sys.exit(not noticed)
 
 

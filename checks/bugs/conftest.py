@@ -54,6 +54,8 @@ class ScriptTest(pytest.Item):
             self.add_marker(pytest.mark.xfail(reason=issue.text, raises=Bug, strict=not issue.needs_a_race))
         if self.script.runs_alone:
             self.add_marker(pytest.mark.alone)
+        if self.script.is_benchmark:
+            self.add_marker(pytest.mark.benchmark)
         if self.script.needs_root and not IS_ROOT:
             self.add_marker(pytest.mark.skip("left to CI: it needs root"))
 

@@ -42,6 +42,7 @@ class Script:
     path: Path
     issue: Issue | None
     runs_alone: bool
+    is_benchmark: bool
     needs_root: bool
 
     @staticmethod
@@ -60,7 +61,8 @@ class Script:
         return Script(
             path,
             issue,
-            runs_alone=bool(line("# Runs alone")),
+            runs_alone=bool(line("# Runs alone") or line("# Benchmark")),
+            is_benchmark=bool(line("# Benchmark")),
             needs_root=bool(line("# Needs root")),
         )
 

@@ -13,3 +13,6 @@ The tester's remedy was to go by the saved packs as if they were all. That is un
 **Test.** `checks/bugs/tests/feed/reads-go-on-after-a-restart-with-two-full-disks.py`.
 
 **Cost.** A report has one more field.
+
+**The script was flaky,** in 7 runs of 69 on crowded cores, and once in CI. It spoke of a power cut, but left the nodes' shared memory. With that, the two full seats know that they have lost nothing.
+If they met before the third had started, they rightly gave a complete answer, where the script wanted a warning. It now clears that memory, and passed 45 runs of 45.

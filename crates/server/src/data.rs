@@ -67,10 +67,15 @@ pub fn call_new(directory: &Path, layout: &Layout, id: NodeId) -> Result<()> {
 /// The same for a node that has a `folder`, and may have had another directory called new. That mark no longer counts, as it
 /// may be on the mount point beneath this volume. The node may be running.
 pub fn call_new_instead(directory: &Path, folder: &Path, layout: &Layout, id: NodeId) -> Result<()> {
-    match directory.join(OWNER).try_exists()? {
-        true => make_own(directory, layout, id)?,
-        false => drop(claim(directory, layout, id)?),
+    let has_owner = || directory.join(OWNER).try_exists();
+    // A node that is starting may get the lock first. It keeps that, and writes the owner.
+    if !has_owner()?
+        && let Err(cause) = claim(directory, layout, id)
+        && !has_owner()?
+    {
+        return Err(cause);
     }
+    make_own(directory, layout, id)?;
     let mark = format!("{:016x}\n", rand::random::<u64>());
     if let Err(cause) = files::write(&folder.join(NEW_DISK), mark.as_bytes()) {
         fail!(

@@ -30,6 +30,8 @@ urls = ",".join(map(c.url, c.names))
 statuses = lambda: [run(*command, "--url", urls, "--timeout", "5")[0] for command in commands]
 any(statuses()) and unset("they failed before the restart")
 c.kill(*c.names)
+for node in c.names:
+    clear_memory(c.data(node))
 c.start(*c.names)
 until(lambda: not any(statuses()), 40) or verdict(False, statuses(), [c.page(node, "healthz") for node in c.names])
 until(lambda: "starting" not in map(c.health, c.names), 30) or verdict(False, "some node does not serve")

@@ -10,6 +10,7 @@ use ogv_view::Sought;
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::{Ask, Pact};
+use crate::scheduler::party::Party;
 
 /// Each is answered with a `Result` of what its handler in `rpc/peers.rs` returns. All but the pact may change with each
 /// release, so a node refuses them if the caller has another.
@@ -74,18 +75,25 @@ pub fn other_release() -> Error {
 
 impl PeerCall {
     /// The caller, the callee, the caller's release, and the call. That head never changes.
+    /// Then comes the party that this task works for, unless that is a landing.
     pub fn encode(&self, from: NodeId, to: NodeId, release: Release) -> Bytes {
         match self {
             Self::Pact(call) => codec::encode(&(from, to, PACT, call)).into(),
-            call => codec::encode(&(from, to, release, call)).into(),
+            call => match Party::current() {
+                party if party == Party::default() => codec::encode(&(from, to, release, call)).into(),
+                party => codec::encode(&(from, to, release, call, party)).into(),
+            },
         }
     }
 
-    /// The caller, the callee and the call, for a node of the release `own`.
-    pub fn decode(message: &[u8], own: Release) -> Result<(NodeId, NodeId, Self)> {
+    /// The caller, the callee, the call and its party, for a node of the release `own`.
+    pub fn decode(message: &[u8], own: Release) -> Result<(NodeId, NodeId, Self, Party)> {
         match codec::take(message)? {
-            ((from, to, PACT), call) => Ok((from, to, Self::Pact(codec::decode(call)?))),
-            ((from, to, release), call) if release == own => Ok((from, to, codec::decode(call)?)),
+            ((from, to, PACT), call) => Ok((from, to, Self::Pact(codec::decode(call)?), Party::default())),
+            ((from, to, release), call) if release == own => match codec::take(call)? {
+                (call, []) => Ok((from, to, call, Party::default())),
+                (call, party) => Ok((from, to, call, codec::decode(party)?)),
+            },
             _ => Err(other_release()),
         }
     }
@@ -111,6 +119,9 @@ impl PeerCall {
         match self {
             Self::Answer { request, .. } => request.call.is_long_read(),
             Self::Contents { .. } | Self::Fetch(_) | Self::Summarise(_) => true,
+            Self::Part { question, .. } => {
+                matches!(question, Question::Changed { .. } | Question::Conflicts(_))
+            }
             Self::Ask(
                 _,
                 Ask::Search { .. } | Ask::Changes { .. } | Ask::Summarise(..) | Ask::Trial { .. },

@@ -36,6 +36,7 @@ impl Query {
         let list = move |view: &View| {
             let Page { items, more } = view.changed(&since, &scope, after, page(limit), &snapshot)?;
             let found = items.into_iter().map(|changed| {
+                ogv_view::go_on()?;
                 Ok(FileChanges {
                     operations: view.operations_between(changed.file, &since, &snapshot)?,
                     changed,

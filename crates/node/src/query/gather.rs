@@ -6,14 +6,13 @@ use std::time::Duration;
 use futures::stream::{FuturesUnordered, StreamExt};
 use ogv_core::api::{Changed, Conflicted, Content, Page};
 use ogv_core::{Code, Digests, Error, FileId, RepoPath, Result, Shard, ShardSet, Sums, Token};
-use ogv_view::{PartSums, Snapshot, Sought};
+use ogv_view::{PartSums, Snapshot, Sought, go_on};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
 use crate::cluster::{PeerCall, Question, SLOW_HEDGE_DELAY, all_of};
 use crate::query::Query;
 use crate::query::bounds::{in_order, merge, page, up_to_answer_size};
-use crate::scheduler::{Patience, Work};
 
 const FILES_PER_CALL: usize = 4096;
 const CONFLICTED_FILES_PER_PAGE: u32 = 1000;
@@ -82,7 +81,6 @@ impl Query {
                 Ok(Part { changed: found.items, more: found.more, ..Part::default() })
             }
             Question::Conflicts(sought) => {
-                let _turn = live.turn(Work::List).await?;
                 live.materialise_by(&snapshot).await?;
                 let found = live.slowly(move |view| view.conflicted(&sought, &snapshot)).await?;
                 Ok(Part { conflicted: found.items, more: found.more, ..Part::default() })
@@ -208,9 +206,9 @@ impl Query {
     pub async fn contents_here(&self, files: Vec<FileId>, token: &Token) -> Result<Vec<Content>> {
         let live = self.views.covering(files.iter().map(|&file| Shard::of_file(file)).collect())?;
         let snapshot = live.snapshot(token, true).await?;
-        let (patience, _turn) = (Patience::brief(), live.turn_with_room(Work::Checkout).await?);
-        live.gently_within(patience, move |view| {
-            up_to_answer_size(files.iter().map(|&file| view.content(file, &snapshot)), content_bytes)
+        live.slowly_with_room(move |view| {
+            let content = |&file| go_on().and_then(|()| view.content(file, &snapshot));
+            up_to_answer_size(files.iter().map(content), content_bytes)
         })
         .await
     }

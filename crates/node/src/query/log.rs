@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{OptionFuture, try_join};
+use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::api::{By, COMMIT_LABEL, LogCursor, LogFilter, LogPage, Phrases, Summary, Target};
 use ogv_core::{OpId, Position, RepoPath, Result, Shard, ShardSet, Signed, Token, fail};
@@ -17,7 +17,6 @@ use crate::query::bounds::{Filling, in_order, page};
 use crate::query::history::{as_edits, name_files, summary, summary_bytes};
 use crate::query::operations::OPERATIONS_PER_CALL;
 use crate::query::picking::Picker;
-use crate::scheduler::Work;
 use crate::views::LiveView;
 use crate::work::sized;
 
@@ -188,11 +187,13 @@ impl Query {
         phrases: Option<Phrases>,
     ) -> Result<Vec<Option<Summary>>> {
         let (phrases, mut answer) = (Arc::new(phrases), Filling::new(bytes_if_any));
-        let live = self.views.any().ok().filter(|_| places.len() > SLICE);
         let slices = Vec::from_iter(places.chunks(SLICE).map(|slice| async {
-            let _turn =
-                OptionFuture::from(live.as_ref().map(|it| it.turn(Work::Search))).await.transpose()?;
-            self.summarise_slice(slice, &phrases).await
+            let summaries = self.summarise_slice(slice, &phrases);
+            if places.len() > SLICE {
+                self.scheduler.step().await?.spend_on(summaries).await
+            } else {
+                summaries.await
+            }
         }));
         let mut slices = stream::iter(slices).buffered(SLICES_AT_ONCE);
         while let Some(slice) = slices.try_next().await?

@@ -15,7 +15,6 @@ use crate::cluster::Ask;
 use crate::mail::{Mail, Reader};
 use crate::query::Query;
 use crate::query::bounds::ANSWER_BYTES;
-use crate::scheduler::{Patience, Work, Yielding};
 use crate::views::LiveView;
 
 /// A watcher who has news of more files or operations reads their conflicts itself, in pages. So it does if they take longer.
@@ -61,8 +60,7 @@ impl Query {
             let may_be_wide =
                 |it: &Notice| matches!(it.fate, Fate::Open(_)) && Some(it.edit.author) != lander;
             outlines = if notices.iter().any(may_be_wide) {
-                let _turn = timeout_at(deadline, self.scheduler.turn_if_pressed(Work::News)).await;
-                self.scheduler.giving_way(Yielding::News, Patience::Endless, outlining).await
+                Box::pin(self.scheduler.within_budget(outlining)).await.ok().flatten()
             } else {
                 outlining.await
             };
@@ -163,16 +161,15 @@ impl Query {
                 files.insert(view.file, FileView { conflicts: vec![conflict], ..FileView::clone(&view) });
             }
         }
-        let (mut all, mut bytes, patience) = (Vec::new(), 0, Patience::brief());
+        let (mut all, mut bytes) = (Vec::new(), 0);
         for (id, mut files) in by_id {
             let mut rest = ConflictFilter::rest_of(id, files.values());
             let is_landers = |it: &Notice| it.fate == Fate::Open(id) && Some(it.edit.author) == lander;
             let is_part = rest.take_if(|_| notices.iter().any(is_landers)).is_some();
             if let Some(filter) = rest {
                 let snapshot = live.snapshot(&shown, true).await?;
-                // Each of a wide change's rivals asks for this, and most need it no more once it is decided.
                 let list = Box::pin(self.open_conflicts(filter, None, 1, (&snapshot, true)));
-                let rest = self.scheduler.giving_way(Yielding::Lists, patience, list).await?.items;
+                let rest = list.await?.items;
                 for outline in rest.iter().flat_map(|it| &it.files) {
                     files.insert(outline.file, outline.decode()?.0);
                 }

@@ -120,12 +120,17 @@ impl Query {
     }
 
     pub async fn fetch_here(&self, wanted: Vec<(OpId, Position)>) -> Result<Vec<Bytes>> {
-        let mut packs = self.picker(&wanted);
+        let packs = self.picker(&wanted);
         // One decision can need hundreds of old operations.
-        packs.give_way().await?;
+        let step = if packs.needs_old() { Some(self.scheduler.step().await?) } else { None };
         let _room = self.scheduler.room_for_answer(Need::Part).await?;
         // A slice would keep its whole pack in memory.
-        self.each_stored(packs, wanted, |_, bytes, _| Ok(Bytes::copy_from_slice(&bytes)), Bytes::len).await
+        let fetched =
+            self.each_stored(packs, wanted, |_, bytes, _| Ok(Bytes::copy_from_slice(&bytes)), Bytes::len);
+        match step {
+            Some(step) => step.spend_on(fetched).await,
+            None => fetched.await,
+        }
     }
 
     pub(super) fn picker(&self, wanted: &[(OpId, Position)]) -> Picker<'_> {

@@ -11,7 +11,7 @@ use ogv_core::{Pack, Position, Result, StreamId};
 use crate::feed::bytes_of;
 use crate::query::Query;
 use crate::query::bounds::ANSWER_BYTES;
-use crate::scheduler::{Turn, Work, errand};
+use crate::scheduler::errand;
 
 /// Packs are close if their numbers differ by no more than this.
 const CLOSE: u64 = 4;
@@ -27,23 +27,19 @@ pub struct Picker<'a> {
     untried: BTreeSet<Key>,
     kept: BTreeMap<Key, Arc<Pack>>,
     kept_bytes: usize,
-    _turn: Option<Turn<'a>>,
 }
 
 impl<'a> Picker<'a> {
     pub fn new(query: &'a Query, wanted: impl Iterator<Item = Position>) -> Self {
         let untried = wanted.filter(|at| at.number > 0).map(|at| (at.stream, at.number)).collect();
-        Self { query, untried, kept: BTreeMap::new(), kept_bytes: 0, _turn: None }
+        Self { query, untried, kept: BTreeMap::new(), kept_bytes: 0 }
     }
 
-    /// On a pressed node, waits for a turn if it needs old packs. That can take long, so the caller must hold no memory yet.
-    pub async fn give_way(&mut self) -> Result<()> {
+    /// Whether some of the wanted packs must be read from the disk.
+    pub fn needs_old(&self) -> bool {
         let is_old =
             |&(stream, number): &Key| self.query.store.in_memory(Position { stream, number }).is_none();
-        if self.untried.iter().any(is_old) {
-            self._turn = self.query.scheduler.turn_if_pressed(Work::Past).await?;
-        }
-        Ok(())
+        self.untried.iter().any(is_old)
     }
 
     /// Fails once nobody waits for the answer.

@@ -1,6 +1,7 @@
 //! What every part of a node may need to know of the long read that it is working on.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::future::{BoxFuture, FutureExt, OptionFuture, Shared};
 use ogv_core::{Result, fail};
@@ -18,17 +19,24 @@ struct Errand {
     scheduler: Arc<Scheduler>,
     gone: Shared<BoxFuture<'static, ()>>,
     parts: Mutex<Vec<Lease>>,
+    /// Whether it has taken a step of slow work.
+    has_begun: AtomicBool,
 }
 
 impl Scheduler {
-    /// Runs a long read. Once its caller is `gone`, it is given no more turns or memory. What has a turn runs to its end, since a
-    /// job on another thread could not be stopped, and would go on uncounted.
+    /// Runs a long read. Once its caller is `gone`, it is given no more turns or memory. A step that it is taking ends at its
+    /// next file.
     pub fn run_errand<F: Future>(
         self: &Arc<Self>,
         gone: impl Future<Output = ()> + Send + 'static,
         read: F,
     ) -> impl Future<Output = F::Output> {
-        let errand = Errand { scheduler: self.clone(), gone: gone.boxed().shared(), parts: Mutex::default() };
+        let errand = Errand {
+            scheduler: self.clone(),
+            gone: gone.boxed().shared(),
+            parts: Mutex::default(),
+            has_begun: false.into(),
+        };
         CURRENT.scope(errand, read)
     }
 }
@@ -46,6 +54,14 @@ pub async fn unless_abandoned<T>(wait: impl Future<Output = T>) -> Result<T> {
 /// Whether this is a long read that has been given up for that reason.
 pub fn is_abandoned() -> bool {
     CURRENT.try_with(|errand| errand.gone.peek().is_some()).unwrap_or(false)
+}
+
+pub(super) fn begin() {
+    CURRENT.try_with(|errand| errand.has_begun.store(true, Relaxed)).ok();
+}
+
+pub(super) fn has_begun() -> bool {
+    CURRENT.try_with(|errand| errand.has_begun.load(Relaxed)).unwrap_or(false)
 }
 
 /// Whether this is a long read on an overloaded node, which is then slow for a reason that asking twice makes worse.

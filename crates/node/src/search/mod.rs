@@ -13,7 +13,6 @@ use ogv_view::{Candidate, Effort, Hunt, Needs, Searchable, Snapshot, View};
 use tokio::time::Instant;
 
 use crate::cluster::SearchPart;
-use crate::scheduler::Work;
 use crate::search::tuning::*;
 use crate::views::LiveView;
 
@@ -73,8 +72,12 @@ async fn in_turn<T: Send + 'static>(
     live: &LiveView,
     work: impl FnOnce(&View) -> Result<T> + Send + 'static,
 ) -> Result<T> {
-    let (_turn, _memory) = (live.turn(Work::Search).await?, live.charge(THREAD_BYTES));
-    live.gently(work).await
+    let budget = live.scheduler.budget.clone();
+    live.slowly(move |view| {
+        let _memory = budget.charge(THREAD_BYTES);
+        work(view)
+    })
+    .await
 }
 
 impl Job {

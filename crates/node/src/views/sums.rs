@@ -48,7 +48,7 @@ impl LiveView {
     /// Says whether it got to the end.
     async fn hash_while(&self, goes_on: impl Fn() -> bool) -> Result<bool> {
         let _one_at_a_time = self.turn(Work::Audit).await?;
-        for files in self.slowly(|view| view.unhashed(&view.now()?)).await? {
+        for files in self.gently(|view| view.unhashed(&view.now()?)).await? {
             if !goes_on() {
                 return Ok(false);
             }
@@ -59,7 +59,7 @@ impl LiveView {
         Ok(true)
     }
 
-    /// This view's part of the digests. It goes in short steps, which rest while requests queue. Files that have left
+    /// This view's part of the digests. It goes in short steps, which keep to the budget. Files that have left
     /// the cache are read from the disk, so several threads take those.
     pub async fn sums(&self, shards: ShardSet, snapshot: Snapshot) -> Result<PartSums> {
         let (_one_at_a_time, at) = (self.turn(Work::Digest).await?, snapshot.clone());

@@ -131,7 +131,7 @@ impl Samples {
             Pact::Extends,
         ]) {
             let bytes = PeerCall::from(call).encode(NodeId(1), NodeId(300), Release(12));
-            let (from, to, call) = PeerCall::decode(&bytes, Release(14)).unwrap();
+            let (from, to, call, _) = PeerCall::decode(&bytes, Release(14)).unwrap();
             assert_eq!(call.encode(from, to, Release(14)), bytes);
             self.add("call", &bytes);
         }

@@ -1,7 +1,7 @@
 //! A queue in which sponsors get equal processor time, and then each sponsor's keys.
 //!
 //! This is start-time fair queueing. Whoever has used the least goes next. One who comes new, or back after a pause, counts
-//! as having used what an even share would have come to by then. So nobody saves up, and nobody starves.
+//! as having used what an even share would have come to by then. So nobody saves up much, and nobody starves.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -13,6 +13,8 @@ use crate::scheduler::party::Party;
 type Id = [u8; 4];
 /// So many members are remembered in any case.
 const FEW: usize = 32;
+/// One who is remembered keeps so much of what it is owed, as it does not wait between two of its steps.
+const CREDIT: Duration = Duration::from_millis(100);
 
 pub struct Fair<T>(Level<Level<VecDeque<T>>>);
 
@@ -27,7 +29,6 @@ struct Level<V> {
     remembered: usize,
 }
 
-#[derive(Default)]
 struct Member<V> {
     used: Duration,
     /// `None` unless it waits.
@@ -71,11 +72,20 @@ impl<V> Default for Level<V> {
 }
 
 impl<V: Default> Level<V> {
+    fn member(members: &mut FxHashMap<Id, Member<V>>, id: Id, even: Duration) -> &mut Member<V> {
+        let member =
+            members.entry(id).or_insert_with(|| Member { used: even, arrival: None, own: V::default() });
+        if member.arrival.is_none() {
+            member.used = member.used.max(even.saturating_sub(CREDIT));
+        }
+        member
+    }
+
     fn join(&mut self, id: Id) -> &mut V {
-        let member = self.members.entry(id).or_default();
+        let member = Self::member(&mut self.members, id, self.even);
         if member.arrival.is_none() {
             self.arrivals += 1;
-            (member.used, member.arrival) = (member.used.max(self.even), Some(self.arrivals));
+            member.arrival = Some(self.arrivals);
             self.waiting.insert((member.used, self.arrivals, id));
         }
         &mut member.own
@@ -101,13 +111,10 @@ impl<V: Default> Level<V> {
         if self.waiting.is_empty() {
             return None;
         }
-        let member = self.members.entry(id).or_default();
-        match member.arrival {
-            Some(arrival) => {
-                self.waiting.remove(&(member.used, arrival, id));
-                self.waiting.insert((member.used + used, arrival, id));
-            }
-            None => member.used = member.used.max(self.even),
+        let member = Self::member(&mut self.members, id, self.even);
+        if let Some(arrival) = member.arrival {
+            self.waiting.remove(&(member.used, arrival, id));
+            self.waiting.insert((member.used + used, arrival, id));
         }
         member.used += used;
         self.even += used / (self.waiting.len() as u32 + u32::from(member.arrival.is_none()));

@@ -36,6 +36,12 @@ impl View {
         TrackKind::BOTH.into_iter().flat_map(links).map(|link| Ok(link?.pack.position)).collect()
     }
 
+    /// The same, unless a pack that has changed only other files may have taken this one's path.
+    pub fn packs_bearing_on(&self, file: FileId, since: &Snapshot) -> Result<Option<Cut>> {
+        let ix = self.namespace.find(&Target::File(file), since)?;
+        (!self.namespace.paths.may_clash(ix)).then(|| self.packs_since(file, since)).transpose()
+    }
+
     /// When an applied pack was sealed, in milliseconds.
     pub fn time_of(&self, pack: Position) -> Result<u64> {
         self.timeline.time(pack)

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use ogv_core::api::Target;
 use ogv_core::{
     Body, Code, Conflict, ConflictKind, Contender, Cut, Edit, Fate, FileId, FileView, Held, Level, OpId,
@@ -18,7 +18,7 @@ use ogv_core::{
 use ogv_core::{Result, StreamId, Terms, Token, TrackKind, Wanted, WantedConflicts};
 use ogv_disk::{Disk, blocking};
 use ogv_transport::Client;
-use ogv_view::Snapshot;
+use ogv_view::{Snapshot, View};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -45,9 +45,21 @@ pub fn read_past(disk: &dyn Disk) -> Option<KeptPast> {
 #[derive(Default)]
 pub struct Saved(Mutex<VecDeque<(Instant, Position)>>);
 
-/// The files in which a late edit has been held, each with when that was last done. An edit that was checked just before
-/// may be built on it, and bring it back.
-type Mended = Vec<(FileId, Arc<Late>, Instant)>;
+/// The late packs that bear on a file: those of each stream from some one on.
+type Lates = Vec<Arc<Late>>;
+
+/// How far the view has been looked at, and what is left to do about that.
+#[derive(Default)]
+struct Mending {
+    seen: Arc<Token>,
+    /// The last packs of these were late.
+    streams: BTreeSet<StreamId>,
+    /// A file stays here until it has been dealt with, so that an error costs no other file its turn again.
+    left: BTreeMap<FileId, Lates>,
+    /// The files in which a late edit has been held, each with when that was last done. An edit that was checked just
+    /// before may be built on it, and bring it back.
+    mended: Vec<(FileId, Lates, Instant)>,
+}
 
 impl Duties {
     pub(super) async fn keep_holding_late_edits(self: Arc<Self>) {
@@ -62,14 +74,12 @@ impl Duties {
             }
         };
         let holding = async {
-            let (mut seen, mut streams) = (recalled.unwrap_or_default(), BTreeSet::new());
-            let mut mended = Mended::new();
+            let mut mending = Mending { seen: recalled.unwrap_or_default(), ..Mending::default() };
             loop {
                 sleep(GLANCE).await;
                 let Ok(live) = self.views.any() else { continue };
-                mended.retain(|(.., at)| at.elapsed() < LATELY);
-                match self.hold_late(&live, &seen, &mut streams, &mut mended).await {
-                    Ok(now) => (seen, *past.mended.lock()) = (now.token, now.cut),
+                match self.hold_late(&live, &mut mending).await {
+                    Ok(cut) => *past.mended.lock() = cut,
                     Err(error) => tracing::debug!(%error, "cannot tell yet whether an edit was saved late"),
                 }
             }
@@ -215,85 +225,127 @@ impl Duties {
         Ok(())
     }
 
-    /// Looks at what has come since `seen`, and gives the cut that has it. The last packs of `streams` were late.
-    async fn hold_late(
-        &self,
-        live: &LiveView,
-        seen: &Arc<Token>,
-        streams: &mut BTreeSet<StreamId>,
-        mended: &mut Mended,
-    ) -> Result<Snapshot> {
+    /// Deals with what has come since it last did, and gives the cut that has it.
+    async fn hold_late(&self, live: &LiveView, mending: &mut Mending) -> Result<Arc<Cut>> {
         let now = live.view.now()?;
         // A view that has been opened anew may lack what was seen.
-        let Some(seen) =
-            live.view.at(seen).ok().filter(|_| live.view.catalog().features().level() >= Level::FORMAT_2)
-        else {
-            return Ok(now);
+        let is_defended = live.view.catalog().features().level() >= Level::FORMAT_2;
+        let Some(seen) = live.view.at(&mending.seen).ok().filter(|_| is_defended) else {
+            mending.seen = now.token;
+            return Ok(now.cut);
         };
-        for (file, late, at) in mended.iter_mut() {
+        mending.mended.retain(|(.., at)| at.elapsed() < LATELY);
+        for (file, lates, at) in &mut mending.mended {
             let has_changed = !live.watch(live.view.operations_between(*file, &seen, &now))?.is_empty();
-            if has_changed && self.restore(live, *file, late).await? {
+            if has_changed && self.restore(live, *file, lates).await? {
                 *at = Instant::now();
             }
         }
+        let lates = self.lates_between(live, [&seen, &now], &mut mending.streams).await?;
+        let has_lates = !lates.is_empty();
+        // Their edits have stood too by now.
+        mending.left.retain(|_, lates| {
+            lates.retain(|late| !self.has_stood(late.first));
+            !lates.is_empty()
+        });
+        if has_lates {
+            let until = now.clone();
+            for (file, lates) in live.slowly(move |view| borne_on(view, &lates, [&seen, &until])).await? {
+                let known = mending.left.entry(file).or_default();
+                let is_new = |late: &Arc<Late>| !known.iter().any(|it| it.has(late.first));
+                let new = Vec::from_iter(lates.into_iter().filter(is_new));
+                known.extend(new);
+            }
+        }
+        mending.seen = now.token;
+        let outcome = self.mend(live, mending).await;
+        if has_lates {
+            *self.views.past.last_late.lock() = Some(Instant::now());
+        }
+        outcome.map(|()| now.cut)
+    }
+
+    /// Those among the packs between two cuts. It brings `streams` up to the second.
+    async fn lates_between(
+        &self,
+        live: &LiveView,
+        [seen, now]: [&Snapshot; 2],
+        streams: &mut BTreeSet<StreamId>,
+    ) -> Result<Lates> {
         let first_of = |last: Position| Position { number: seen.cut.get(last.stream) + 1, ..last };
         let firsts = Vec::from_iter(now.cut.beyond(&seen.cut).iter().map(first_of));
         // A node that has been away asks about every stream, and changes to its files wait meanwhile.
-        let finding = firsts.iter().map(|&it| self.find_late(live, it, streams.contains(&it.stream)));
-        let found = join_all(Vec::from_iter(finding)).await;
-        for (first @ Position { stream, .. }, late) in firsts.into_iter().zip(found) {
-            let Some(late) = late? else {
+        let find = async |&first: &Position| -> Result<_> {
+            let Some(late) = self.find_late(live, first, streams.contains(&first.stream)).await? else {
+                return Ok(None);
+            };
+            Ok(Some((late, self.is_history(first).await.unwrap_or(false))))
+        };
+        let (found, mut lates) = (join_all(Vec::from_iter(firsts.iter().map(find))).await, Lates::new());
+        for (Position { stream, .. }, late) in firsts.into_iter().zip(found) {
+            let Some((late, is_history)) = late? else {
                 streams.remove(&stream);
                 continue;
             };
             streams.extend(late.has_missed.then_some(stream));
-            if self.is_history(first).await.unwrap_or(false) {
-                continue;
-            }
-            if late.was_away {
-                live.reach(&*self.feeds.news().await?).await?;
-            }
-            let (since, until) = (seen.clone(), now.clone());
-            // What was displaced is in a conflict. Changes to several files wait while this goes on.
-            let own = live.slowly(move |view| Ok(view.contested_since(&since, &until))).await?.into_iter();
-            let late = Arc::new(late);
-            let mend = async |file| -> Result<_> {
-                self.keep_copies(live, file, &late).await?;
-                Ok(self.restore(live, file, &late).await?.then(|| (file, late.clone(), Instant::now())))
-            };
-            let each = stream::iter(Vec::from_iter(own.map(mend))).buffer_unordered(MENDED_AT_ONCE);
-            mended.extend(each.try_collect::<Vec<_>>().await?.into_iter().flatten());
-            *self.views.past.last_late.lock() = Some(Instant::now());
+            lates.extend((!is_history).then(|| Arc::new(late)));
         }
-        Ok(now)
+        if lates.iter().any(|late| late.was_away) {
+            live.reach(&*self.feeds.news().await?).await?;
+        }
+        Ok(lates)
     }
 
-    /// Puts back what `late` has displaced in a file. To hold one edit may let in another that is as late.
-    /// Says whether it has held any.
-    async fn restore(&self, live: &LiveView, file: FileId, late: &Late) -> Result<bool> {
-        let (client, mut done) = (self.clients.under(live, OpId::default()), BTreeSet::new());
-        // Others may long have gone on from there.
-        if late.is_old && !late.is_just_saved {
-            let since = live.watch(live.view.packs_since(file, &live.view.at(&late.without)?))?;
-            let others = since.iter().filter(|&pack| !late.has(pack));
-            if live.view.at(&late.without_but(others))?.cut.contains(late.first) {
-                return Ok(false);
+    /// Goes through the files that are left. Changes to several files wait meanwhile.
+    async fn mend(&self, live: &LiveView, Mending { left, mended, .. }: &mut Mending) -> Result<()> {
+        let mend = |(file, lates): (FileId, Lates)| async move {
+            let has_held = async {
+                for late in &lates {
+                    self.keep_copies(live, file, late).await?;
+                }
+                self.restore(live, file, &lates).await
+            };
+            (has_held.await, file, lates)
+        };
+        let all = Vec::from_iter(std::mem::take(left).into_iter().map(mend));
+        let (mut each, mut outcome) = (stream::iter(all).buffer_unordered(MENDED_AT_ONCE), Ok(()));
+        while let Some((has_held, file, lates)) = each.next().await {
+            match has_held {
+                Ok(has_held) => mended.extend(has_held.then(|| (file, lates, Instant::now()))),
+                Err(error) => (outcome, _) = (Err(error), left.insert(file, lates)),
             }
         }
-        loop {
+        outcome
+    }
+
+    /// Puts back what `lates` have displaced in a file. To hold one edit may let in another that is as late.
+    /// Says whether it has held any.
+    async fn restore(&self, live: &LiveView, file: FileId, lates: &Lates) -> Result<bool> {
+        let (client, mut done) = (self.clients.under(live, OpId::default()), BTreeSet::new());
+        let mut recent = Vec::new();
+        for late in lates {
+            recent.extend((!is_built_on(live, file, late)?).then_some(late));
+        }
+        while !recent.is_empty() {
             let now = live.view.now()?;
             let wanted =
                 Wanted { lines: Some(0..0), conflicts: WantedConflicts::Outline, ..Wanted::default() };
             let view = read(&client.at(Token::clone(&now.token)), file, wanted).await?;
-            let before = client.at(Token::clone(&late.without));
             let (mut held, mut late_edits) = (BTreeSet::new(), BTreeSet::new());
-            for (winner, lost_at) in intruders(live, &client, &view, late).await? {
-                let (&Contender { file, track, .. }, source) = (winner, view.source(winner.source));
-                // Another copy of it may have been saved in time.
-                if fates(&before, file, [source.edit.op]).await?.is_none_or(|then| then.fates.is_empty())
-                    && !self.was_in_time(live, source.receipt.position, lost_at, late).await?
-                {
-                    late_edits.insert(Held { file, track, edit: source.edit });
+            for late in &recent {
+                let before = client.at(Token::clone(&late.without));
+                for (winner, lost_at) in intruders(live, &client, &view, late).await? {
+                    let (&Contender { file, track, .. }, source) = (winner, view.source(winner.source));
+                    let edit = Held { file, track, edit: source.edit };
+                    // Another copy of it may have been saved in time.
+                    if !late_edits.contains(&edit)
+                        && fates(&before, file, [source.edit.op])
+                            .await?
+                            .is_none_or(|then| then.fates.is_empty())
+                        && !self.was_in_time(live, source.receipt.position, lost_at, late).await?
+                    {
+                        late_edits.insert(edit);
+                    }
                 }
             }
             for edit in late_edits {
@@ -303,13 +355,14 @@ impl Duties {
             // A `Hold` does nothing to a claim's loose edit.
             held.retain(|it| done.insert(*it));
             if held.is_empty() {
-                return Ok(!done.is_empty());
+                break;
             }
             let ops = Vec::from_iter(BTreeSet::from_iter(held.iter().map(|it| it.edit.op)));
             let (hold, _) = self.signer.sign(live, Body::Hold(Vec::from_iter(held)), &ops).await?;
             self.signer.vitals.holds.add(1);
             self.signer.save(live, hold, Cut::clone(&now.cut)).await?;
         }
+        Ok(!done.is_empty())
     }
 
     /// Puts back each edit that had stood until a `Hold` in `late` named it. An edit that keeps it does that.
@@ -338,6 +391,28 @@ impl Duties {
         }
         Ok(())
     }
+}
+
+/// The files in which some of `lates` may have displaced work between two cuts, each with those. What was displaced is in a conflict.
+fn borne_on(view: &View, lates: &Lates, [since, until]: [&Snapshot; 2]) -> Result<Vec<(FileId, Lates)>> {
+    let mut files = Vec::new();
+    for file in view.contested_since(since, until) {
+        let packs = view.packs_bearing_on(file, since)?;
+        let bears = |late: &&Arc<Late>| packs.as_ref().is_none_or(|packs| packs.contains(late.first));
+        let bearing = Vec::from_iter(lates.iter().filter(bears).cloned());
+        files.extend((!bearing.is_empty()).then_some((file, bearing)));
+    }
+    Ok(files)
+}
+
+/// Whether others have long gone on from `late` in this file.
+fn is_built_on(live: &LiveView, file: FileId, late: &Late) -> Result<bool> {
+    if !late.is_old || late.is_just_saved {
+        return Ok(false);
+    }
+    let since = live.watch(live.view.packs_since(file, &live.view.at(&late.without)?))?;
+    let others = since.iter().filter(|&pack| !late.has(pack));
+    Ok(live.view.at(&late.without_but(others))?.cut.contains(late.first))
 }
 
 /// The edits in the tree that are of `late` and not claimed, each with the pack of one that had stood in its place.

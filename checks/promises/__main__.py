@@ -27,6 +27,7 @@ def parse() -> argparse.Namespace:
     add("--nodes", type=int, default=9, help="nine or more, in three regions")
     add("--round-trips", default="60,100,150", help="between the regions, in ms")
     add("--faults", nargs="*", choices=FAULTS, default=list(FAULTS), metavar="FAULT", help=", ".join(FAULTS))
+    add("--timeout", type=int, default=8, help="of the clients that play scenes and of the load, in seconds")
     add("--rate", type=int, default=240, help="edits a second in the steady load")
     add("--troupes", type=int, default=20, help="how many scenes are played at once")
     add("--bench", type=int, default=0, metavar="RATE", help="run `ogv bench` at this rate as well")

@@ -70,9 +70,12 @@ class Actor:
         near = self.site.urls(self.region)
         self.dice.shuffle(near)
         self.url, self.key = ",".join(near), self.site.key(self.name)
-        self.repo = ogv.connect(self.url, key=self.key, timeout=8)
+        self.repo = ogv.connect(self.url, key=self.key, timeout=self.site.timeout)
         self.http = Http(
-            self.site, self.name, near + [n["url"] for n in self.site.nodes if n["url"] not in near]
+            self.site,
+            self.name,
+            near + [n["url"] for n in self.site.nodes if n["url"] not in near],
+            self.site.timeout,
         )
 
     def learn(self, token: str | None) -> None:
@@ -96,7 +99,9 @@ class Actor:
                 time.sleep(0.2)
 
     def cli(self, *args: object, key: str = "") -> Any:
-        return self.site.cli("--timeout", 8, *args, "--url", self.url, "--key", key or self.key)
+        return self.site.cli(
+            "--timeout", self.site.timeout, *args, "--url", self.url, "--key", key or self.key
+        )
 
     def command(self, *args: object, key: str = "") -> Any:
         """Runs `ogv` until it has an answer."""
@@ -282,7 +287,7 @@ class WorkingCopy(Client):
 
     def run(self, *args: object, inside: bool = False) -> Event:
         def once() -> Event:
-            command = [a.site.binary, "--json", "--timeout", "8", *map(str, [*args, *where])]
+            command = [a.site.binary, "--json", "--timeout", str(a.site.timeout), *map(str, [*args, *where])]
             pipe = subprocess.PIPE
             with subprocess.Popen(
                 command, cwd=self.dir if inside else None, stdout=pipe, stderr=pipe
@@ -359,7 +364,16 @@ class Mcp(Web):
     def ask(self, method: str, harmed: bool = False, **params: object) -> Event:
         a, pipe = self.actor, subprocess.PIPE
         if not a.server:
-            command = [a.site.binary, "mcp", "--url", a.url, "--key", str(a.key), "--timeout", "8"]
+            command = [
+                a.site.binary,
+                "mcp",
+                "--url",
+                a.url,
+                "--key",
+                str(a.key),
+                "--timeout",
+                str(a.site.timeout),
+            ]
             a.server = subprocess.Popen(
                 command, stdin=pipe, stdout=pipe, stderr=subprocess.DEVNULL, text=True
             )

@@ -41,6 +41,8 @@ SECONDS = {
     "overload": (8, 10),
 }
 PATIENCE = 60  # Seconds for which one call is retried, and for which nodes may take to be ready.
+IDLE = 0.1  # A node that uses fewer cores than this for two seconds is idle.
+CALMING = 30  # Each must be, so many seconds after the load has ended.
 
 
 class Failed(Exception):
@@ -69,6 +71,15 @@ def is_running(pid: int) -> bool:
         return False
 
 
+def seconds_used(pid: int) -> float:
+    """Of processor time, and none if the process has ended."""
+    try:
+        ticks = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
+    except OSError:
+        return 0
+    return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
+
+
 @dataclass
 class Site:
     """What every process of a run knows."""
@@ -76,6 +87,7 @@ class Site:
     binary: str
     root: Path
     seed: int
+    timeout: int  # Of a client's calls, in seconds.
     stop: Flag  # No more scenes are to begin.
     parted: Flag  # A region is cut off, or is about to be.
     imminent: Flag  # A fault is being made at this moment.
@@ -136,19 +148,14 @@ class Cluster:
 
     def usage(self) -> tuple[float, float, float]:
         """The time, the seconds of processor that the nodes have used, and those for which ours were idle."""
-        used = 0
-        for node in self.site.nodes:
-            with suppress(OSError):
-                used += sum(
-                    map(int, Path(f"/proc/{node['pid']}/stat").read_text().rpartition(")")[2].split()[11:13])
-                )
+        used = sum(seconds_used(node["pid"]) for node in self.site.nodes)
         ours = {f"cpu{n}" for n in os.sched_getaffinity(0)}
         idle = sum(
             int(row[4])
             for row in map(str.split, Path("/proc/stat").read_text().splitlines())
             if row[0] in ours
         )
-        return now(), used / os.sysconf("SC_CLK_TCK"), idle / os.sysconf("SC_CLK_TCK")
+        return now(), used, idle / os.sysconf("SC_CLK_TCK")
 
     def cores(self, since: tuple[float, float, float]) -> Event:
         seconds, used, idle = (after - before for after, before in zip(self.usage(), since, strict=True))
@@ -157,6 +164,19 @@ class Cluster:
             "idle": round(idle / seconds, 2),
             "of": len(os.sched_getaffinity(0)),
         }
+
+    def calm_down(self) -> Event:
+        """Waits until all nodes are idle at once, if that is in time. Gives the cores that each used last."""
+        began = now()
+        while True:
+            start, before = now(), [seconds_used(node["pid"]) for node in self.site.nodes]
+            time.sleep(2)
+            cores = {
+                node["name"]: round((seconds_used(node["pid"]) - used) / (now() - start), 2)
+                for node, used in zip(self.site.nodes, before, strict=True)
+            }
+            if max(cores.values()) < IDLE or now() - began >= CALMING:
+                return {"after": round(now() - began), "cores": cores}
 
     def victims(self, fault: str, status: list[Event]) -> list[Event]:
         """One seat of some groups, and perhaps a leaf; or two seats of every group; or all."""

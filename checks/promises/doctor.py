@@ -429,6 +429,11 @@ def nodes_become_ready(h: History) -> None:
 
 
 @spoiler
+def nodes_go_idle(h: History) -> None:
+    h.of["settled"][0]["calmed"] = {"after": 30, "cores": {"east-1": 0.9}}
+
+
+@spoiler
 def no_alarms(h: History) -> None:
     h.of["health"][-1]["nodes"]["east-1"]["alarms"].append("its view differs")
 

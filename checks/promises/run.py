@@ -35,11 +35,14 @@ SPAWN = multiprocessing.get_context("spawn")
 class Run:
     def __init__(self, options: Namespace, root: Path) -> None:
         self.options, self.began = options, now()
-        self.site = Site(options.ogv, root, options.seed, SPAWN.Event(), SPAWN.Event(), SPAWN.Event())
+        self.site = Site(
+            options.ogv, root, options.seed, options.timeout, SPAWN.Event(), SPAWN.Event(), SPAWN.Event()
+        )
         self.log, self.cluster = self.site.log(), Cluster(self.site)
         self.dice = random.Random(options.seed)
         self.edits: list[Event] = []
         self.undo = ExitStack()
+        self.calmed: Event | None = None
 
     def say(self, text: str) -> None:
         print(f"{now() - self.began:5.0f} s  {text}", file=sys.stderr, flush=True)
@@ -172,6 +175,11 @@ class Run:
         for process in workers:
             process.join(4 * PATIENCE)
         self.say("the clients have stopped")
+        if "overload" in self.options.faults:
+            self.calmed = self.cluster.calm_down()
+            self.say(
+                f"after {self.calmed['after']} s, the busiest node uses {max(self.calmed['cores'].values())} cores"
+            )
 
     def drain(self) -> str:
         """Decides what is left in some of the scenes, and gives a cut that has everything."""
@@ -182,7 +190,7 @@ class Run:
             if all(conflict.kind != "pending_change" for conflict in conflicts):
                 break
             time.sleep(0.5)
-        self.log.note("settled", token=token)
+        self.log.note("settled", token=token, calmed=self.calmed)
         open_in = {"/".join(conflict.path.split("/")[:2]) for conflict in conflicts}
         homes = sorted(home for home in open_in if not home.startswith("s/hot"))
         worker.drain_all(self.site, token, self.dice.sample(homes, min(72, len(homes))))

@@ -34,7 +34,7 @@ CHECKS: dict[Judge, str] = {
     errands.mirror: "mirror_is_true mirror_keeps_up",
     errands.backups: "backups_miss_nothing backups_replay",
     service.available: "serves_through_faults",
-    service.recovery: "recovers nodes_become_ready no_alarms no_node_stops",
+    service.recovery: "recovers nodes_become_ready nodes_go_idle no_alarms no_node_stops",
 }
 IN_EVERY_RUN = ("saved", "same_digests", "nothing_dropped", "no_line_is_lost", "whole", "lasting")
 

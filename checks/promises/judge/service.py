@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from .. import load
-from ..cluster import REGIONS
+from ..cluster import IDLE, REGIONS
 from .history import Case, History, Intent
 
 
@@ -113,5 +113,12 @@ def recovery(h: History) -> Iterator[Case]:
         )
     for name, state in h.of["health"][-1]["nodes"].items():
         yield Case("no_alarms", not state["alarms"], f"{name}: {state['alarms']}")
+    if calmed := h.of["settled"][0].get("calmed"):
+        for name, cores in calmed["cores"].items():
+            yield Case(
+                "nodes_go_idle",
+                cores < IDLE,
+                f"{name} used {cores} cores, {calmed['after']} s after the load",
+            )
     for e in h.of["restart"]:
         yield Case("no_node_stops", not e["died"], f"{e['died']} stopped, {h.fault_at(e['t'] - 5, e['t'])}")

@@ -13,8 +13,8 @@ pub const WATCHFUL_ROUND: Duration = Duration::from_millis(100);
 pub const URGENT_ROUND: Duration = Duration::from_millis(20);
 /// An attempt's driver is asked about it once it has been pending for this long and a round trip. One that is down gets no more time.
 pub const DRIVER_ASKED: Duration = Duration::from_millis(130);
-/// Claims that are voided at once.
-pub const VOIDS: usize = 64;
+/// Claims that are ended at once. It is more than a busy node has in hand when it dies, and their steps fit one pack.
+pub const VOIDS: usize = 1024;
 /// Files that are looked at together for late edits.
 pub const MENDED_AT_ONCE: usize = 8;
 /// How often the view is looked at for packs that were saved late. Their edits displace others for that long.

@@ -1,5 +1,6 @@
 //! Single orders of events on a cluster of a chosen shape, for behaviour that no promise's check would notice.
 
+mod backlogs;
 mod budgets;
 mod claims;
 mod doubts;

@@ -124,7 +124,11 @@ impl PeerCall {
             }
             Self::Ask(
                 _,
-                Ask::Search { .. } | Ask::Changes { .. } | Ask::Summarise(..) | Ask::Trial { .. },
+                Ask::Search { .. }
+                | Ask::Changes { .. }
+                | Ask::Summarise(..)
+                | Ask::Trial { .. }
+                | Ask::Condition(..),
             ) => true,
             Self::Ask(_, ask) => matches!(ask, Ask::Conflicts(_) | Ask::Happened { .. } | Ask::Grep(_)),
             _ => false,

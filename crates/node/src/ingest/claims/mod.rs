@@ -50,7 +50,7 @@ pub struct Claims {
     last_pack: crossing::LastPack,
     /// When each seat of the home last failed a call that was passed to it.
     failed_seats: Mutex<BTreeMap<NodeId, Instant>>,
-    turns: turns::Turns,
+    turns: Arc<turns::Turns>,
 }
 
 /// What a driver says of an attempt that it still answers for.
@@ -84,7 +84,7 @@ impl Claims {
             deferrals,
             last_pack,
             failed_seats: Mutex::default(),
-            turns: turns::Turns::default(),
+            turns: Arc::default(),
         })
     }
 

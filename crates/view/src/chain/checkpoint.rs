@@ -3,8 +3,6 @@
 //! The newest makes a load quick, and those of the last minutes a read of the recent past. So most are in the stash, which
 //! uses their room again. The log keeps a few for good, which bound the work of reading any older cut.
 
-use std::sync::atomic::Ordering;
-
 use bytes::Bytes;
 use ogv_core::{Result, codec, fail};
 use serde::{Deserialize, Serialize};
@@ -247,7 +245,7 @@ impl Chains {
             return Ok(None);
         }
         let ((state, rows), (previous, previous_track)) = (save(), (last.offset, last.track()));
-        self.checkpoint_bytes[usize::from(is_track)].fetch_add(state.len() as u64, Ordering::Relaxed);
+        self.counts.checkpoint_bytes[usize::from(is_track)].add(state.len());
         let replaced = self.slots_in_use(id, chain, is_track)?;
         let (kind, mut unkept) = (usize::from(is_track), last.unkept);
         unkept[kind] += progress.bytes;

@@ -69,7 +69,7 @@ impl Chains {
         for some in links.chunks(*step).take(steps).skip(versions.len() - 1) {
             let before = &versions[versions.len() - 1];
             let mut next = Reduced::clone(before);
-            self.add(&mut next, some, None, None, &mut None)?;
+            self.replay(&mut next, some)?;
             let grown = next.track.weight().saturating_sub(before.track.weight());
             gain(grown + next.track.copy_weight() + some.len() * UNSHARED_PER_LINK);
             versions.push(Arc::new(next));
@@ -79,7 +79,7 @@ impl Chains {
         let start = versions[steps].clone();
         drop(replayed);
         let mut reduced = Arc::unwrap_or_clone(start);
-        self.add(&mut reduced, &rest, None, None, &mut None)?;
+        self.replay(&mut reduced, &rest)?;
         Ok(reduced)
     }
 }

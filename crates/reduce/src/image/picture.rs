@@ -52,7 +52,7 @@ impl Cursor<'_> {
 }
 
 /// The part of `text` that holds so many lines.
-fn lines_of(text: &[u8], count: u32) -> Option<&[u8]> {
+pub(super) fn lines_of(text: &[u8], count: u32) -> Option<&[u8]> {
     let Some(last) = count.checked_sub(1) else { return Some(&[]) };
     // Counting whole stretches first is many times faster than finding each line in a large file.
     const STRETCH: usize = 512;

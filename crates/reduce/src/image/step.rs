@@ -6,7 +6,7 @@ use ogv_core::{Blob, Carried, Code, EditId, Error, OpId, Result, Source, SourceI
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::packing::{Packed, unpack};
+use super::packing::Packed;
 
 /// An edit that a step refers to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,15 +64,29 @@ impl<'a> Step<'a> {
 
     /// Reads the step that `bytes` start with, and gives what follows it. `room` is how much text may still come.
     pub fn read(bytes: &'a [u8], room: &mut usize) -> Result<(Self, &'a [u8])> {
+        let (Stored { sources, carried, splices, blob, text }, rest) = Stored::read(bytes)?;
+        *room = room.checked_sub(text.size).ok_or_else(damaged)?;
+        let text = text.unpacked().ok_or_else(damaged)?;
+        Ok((Self { sources: sources.into(), carried, splices, blob, text }, rest))
+    }
+}
+
+/// A step whose text is still packed.
+pub struct Stored<'a> {
+    sources: Vec<Known>,
+    carried: Vec<Carried>,
+    pub splices: Vec<Splice>,
+    pub blob: Option<Blob>,
+    pub text: Packed<'a>,
+}
+
+impl<'a> Stored<'a> {
+    /// The one that `bytes` start with, and what follows it.
+    pub fn read(bytes: &'a [u8]) -> Result<(Self, &'a [u8])> {
         let ((sources, carried, splices, blob, size, stored, margins), rest) =
             codec::take(bytes).map_err(|_| damaged())?;
         let (text, rest) = rest.split_at_checked(stored).ok_or_else(damaged)?;
-        *room = room.checked_sub(size).ok_or_else(damaged)?;
-        let text = if size == stored {
-            text.into()
-        } else {
-            unpack(text, size, margins).ok_or_else(damaged)?.into()
-        };
+        let text = Packed { bytes: text.into(), size, margins };
         Ok((Self { sources, carried, splices, blob, text }, rest))
     }
 }

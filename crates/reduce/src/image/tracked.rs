@@ -103,6 +103,8 @@ impl Image {
             contest,
             pending,
             list: None,
+            marks: Vec::new(),
+            ended: None,
         }
     }
 
@@ -110,6 +112,7 @@ impl Image {
     /// file that has one is read from its track.
     fn draw(&mut self, reader: &mut Reader) -> Result<()> {
         let track = reader.track;
+        self.end_texts();
         if track.exists() && track.text_size() <= MOST_TEXT && !track.lends_a_newline() {
             let (window, mut sources) = (reader.window(0, u32::MAX), Sources::default());
             let whole = reader.excerpt(0, &window, &mut sources)?;

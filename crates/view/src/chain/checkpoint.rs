@@ -16,6 +16,9 @@ use crate::timeline::{Snapshot, Tick};
 const PATCH_BYTES_PER_HEAD_BYTE: usize = 3;
 /// Past this many, a read at a past cut would replay for too long, and it waits only for twice its size.
 const MANY_PATCHES: u32 = 1024;
+/// Saving a track costs about as much as replaying so many links, or one for so many bytes of its checkpoint.
+const DEAR_LINKS: usize = 12;
+const HEAD_BYTES_PER_LINK: usize = 512;
 /// An image waits for this many times as much. It spares no replay once any later patch needs the track.
 const IMAGE_WAIT: u32 = 2;
 /// One is kept for good once the patches since the last of those take this many times its size.
@@ -218,6 +221,11 @@ impl Chains {
     pub fn checkpoint_is_due(&self, progress: &Progress) -> bool {
         let ratio = if progress.patches >= MANY_PATCHES { 2 } else { PATCH_BYTES_PER_HEAD_BYTE };
         progress.patches >= self.checkpoint_patches && progress.bytes / ratio >= progress.head_bytes
+    }
+
+    /// Whether replaying the links that a track has taken costs more than saving it.
+    pub fn is_dear_to_rebuild(&self, progress: &Progress) -> bool {
+        progress.patches as usize >= DEAR_LINKS.max(progress.head_bytes / HEAD_BYTES_PER_LINK)
     }
 
     /// Whether a track must be saved before it takes more, as that alone puts its old edits out of memory.

@@ -29,6 +29,8 @@ pub struct Counts {
     /// The links that were added to an earlier state to read a past cut, and those taken out of a later one.
     pub replayed_links: Count,
     pub rewound_links: Count,
+    /// The texts at past cuts that had to be reduced, and those that were at hand.
+    pub past_texts: [Count; 2],
 }
 
 impl Counts {
@@ -43,6 +45,8 @@ impl Counts {
             ("view_rebuilt_links_total", self.rebuilt_links.get()),
             ("view_replayed_links_total", self.replayed_links.get()),
             ("view_rewound_links_total", self.rewound_links.get()),
+            ("view_missed_past_texts_total", self.past_texts[0].get()),
+            ("view_past_texts_total", self.past_texts[1].get()),
         ]
         .into_iter()
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::thread;
 
-use ogv_core::api::{FileAnswer, Reading, Target};
+use ogv_core::api::{Content, FileAnswer, Reading, Target};
 use ogv_core::*;
 use ogv_disk::MemoryDisk;
 use ogv_reduce::Picture;
@@ -49,11 +49,16 @@ pub fn check_now(view: &View, crowd: &Crowd, file: usize) {
 /// At a pack that is mostly a recent one.
 pub fn check_past(view: &View, crowd: &Crowd, file: usize, random: &mut StdRng) {
     let (count, reach) = (count(&view.cut()), *[8, 8, usize::MAX].choose(random).unwrap());
-    let pack = random.gen_range(count.saturating_sub(reach)..count);
+    check_at(view, crowd, file, random.gen_range(count.saturating_sub(reach)..count));
+}
+
+pub fn check_at(view: &View, crowd: &Crowd, file: usize, pack: usize) {
     let token = Token { cluster: ClusterId(1), packs: Cut::from_iter([crowd.world.packs[pack].position]) };
     let (target, snapshot) = (Target::File(crowd.busy[file]), view.at(&token).unwrap());
     let (_, read) = view.read(&target, &Gist::wanted(), Some(&snapshot), Effort::Full).unwrap().unwrap();
     assert_eq!(Gist::of(&read), crowd.at_pack[pack][file], "file {file} at pack {pack}");
+    let Content::Text(text) = view.content(read.file, &snapshot).unwrap() else { panic!("it is no blob") };
+    assert_eq!(text, read.lines.text, "file {file} at pack {pack}");
 }
 
 /// The list comes first, as it trusts what was noted of files before a restart.

@@ -7,7 +7,7 @@ use std::{io, thread};
 use ogv_disk::{Disk, File, Writes};
 
 use super::*;
-use crate::busy::{check_now, check_past};
+use crate::busy::check_at;
 use crate::crowd::Crowd;
 
 /// What happens just before the next read of the stash.
@@ -87,11 +87,10 @@ fn a_reader_whose_checkpoint_has_gone_starts_from_an_earlier_one() {
             *meanwhile.lock().unwrap() =
                 Some(Box::new(move || go_on(&own_view, &own_crowd, first..first + STRETCH)));
             let file = random.gen_range(0..crowd.busy.len());
-            if random.r#gen() {
-                check_now(&view, &crowd, file)
-            } else {
-                check_past(&view, &crowd, file, random)
-            }
+            // Whoever reads a file as it is now has it locked, so no other can overtake him.
+            let has_changed = |&pack: &usize| crowd.at_pack[pack][file] != crowd.after_pack[first - 1][file];
+            let pack = (0..first).rev().filter(has_changed).take(8).choose(random).unwrap();
+            check_at(&view, &crowd, file, pack);
             let unused = meanwhile.lock().unwrap().take();
             unused.map_or_else(|| overtaken += 1, |it| it());
         }

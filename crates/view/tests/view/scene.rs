@@ -14,9 +14,13 @@ pub struct Scene {
 
 impl Scene {
     pub fn new() -> Self {
+        Self::with_cache(1 << 30)
+    }
+
+    pub fn with_cache(cache_bytes: u64) -> Self {
         let world = World::new(&mut StdRng::seed_from_u64(0), 0);
         let (shards, checkpoint_patches) = (ShardSet::ALL, 64);
-        let config = Config { cache_bytes: 1 << 30, shards, checkpoint_patches, ..config(&world, 0) };
+        let config = Config { cache_bytes, shards, checkpoint_patches, ..config(&world, 0) };
         let view = View::open(Arc::new(MemoryDisk::new(0)), "view", config).unwrap();
         Self { model: world.repository(&Cut::default()), world, view, stamp: 0 }
     }
@@ -83,7 +87,7 @@ impl Scene {
     }
 
     pub fn reduced_patches(&self) -> f64 {
-        self.view.metrics().into_iter().find(|it| it.0 == "view_reduced_patches_total").unwrap().1
+        metric(&self.view, "view_reduced_patches_total")
     }
 
     /// How many patches are reduced in each quarter of some rounds.

@@ -29,7 +29,7 @@ monitors = [re.findall(r'"monitor":"([^"]+)"', get(f"{c.dir}/nodes/{node}/node.l
 def sample():
     """The nodes' metrics, added up."""
     texts = (urllib.request.urlopen(f"http://{it}/metrics", timeout=30).read().decode() for it in monitors)
-    rows = re.findall(r"^ogv_(\w+) (\S+)$", "".join(texts), re.M)
+    rows = re.findall(r"^ogv_(\w+) (\S+)$", "".join(texts), re.MULTILINE)
     total = lambda name: sum(float(value) for each, value in rows if each == name)
     names = "view_operations view_reduced_patches_total cpu_seconds_total view_cached_tracks view_track_cache_bytes"
     return dict(zip(("saved", "patches", "cpu", "tracks", "bytes"), map(total, names.split())))
@@ -41,7 +41,10 @@ def cost(first, last):
     saved = b["saved"] - a["saved"]
     saved > 0 or unset("the metrics came too seldom")
     patches, cpu = ((b[name] - a[name]) / saved for name in ("patches", "cpu"))
-    print(f"{first:2} to {last:2} operations a file: {patches:5.1f} patches and {cpu * 1e6:4.0f} µs for each;", end=" ")
+    print(
+        f"{first:2} to {last:2} operations a file: {patches:5.1f} patches and {cpu * 1e6:4.0f} µs for each;",
+        end=" ",
+    )
     print(f"a node has {b['tracks'] / 3:.0f} tracks in {b['bytes'] / 3 / 2**20:.0f} MiB")
     return patches
 
@@ -63,5 +66,7 @@ while len(costs) < len(windows) and time.time() < end and bench.poll() is None:
         if len(costs) > 2 and min(costs[-2:]) > MOST_GROWTH * costs[0]:
             break
 has_grown = len(costs) > 2 and min(costs[-2:]) > MOST_GROWTH * costs[0]
-has_grown or len(costs) >= len(windows) - 1 or unset(f"only {samples[-1][0]:.0f} operations a file landed in time")
+has_grown or len(costs) >= len(windows) - 1 or unset(
+    f"only {samples[-1][0]:.0f} operations a file landed in time"
+)
 verdict(not has_grown, f"an operation took {costs[0]:.1f} patches at first, and {costs[-1]:.1f} at the end")

@@ -37,9 +37,11 @@ pub struct Texts {
     pub bytes: Vec<u8>,
 }
 
-/// What comes before a step's text: the length of the tail that it ends; where each splice is, with the lines that go
-/// and come; the blob of a base; and the text's size, stored size and margins.
-type Head = (u32, Vec<[u32; 3]>, Option<Blob>, usize, usize, Margins);
+/// The first line of each, and how many go and come.
+type Splices = Vec<[u32; 3]>;
+/// What comes before a step's text: the length of the tail that it ends, its splices, the blob of a base, and the text's
+/// size, stored size and margins.
+type Head = (u32, Splices, Option<Blob>, usize, usize, Margins);
 
 impl Image {
     /// Notes that the file is as it is now after the patch with this locator.
@@ -116,7 +118,7 @@ impl Mark {
 }
 
 /// The splices are carried out on a list of pieces of what each put in, so the text is copied only once.
-fn text_after(steps: &[(Vec<[u32; 3]>, Cow<[u8]>)]) -> Option<Bytes> {
+fn text_after(steps: &[(Splices, Cow<[u8]>)]) -> Option<Bytes> {
     // For each splice: its text from some line on, the number of that line, and how many it has in all.
     let (mut written, mut pieces) = (Vec::new(), Vec::new());
     for (splices, text) in steps {

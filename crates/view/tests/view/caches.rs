@@ -70,8 +70,7 @@ impl Scene {
     fn add_files(&mut self, count: usize, lines: usize) -> Vec<FileId> {
         let text = String::from_iter((0..lines).map(|line| format!("line {line}\n")));
         let entry = |number| Entry { path: RepoPath::new(format!("{number}")), mode: Mode::File };
-        let ops =
-            self.operations(|it| (0..count).for_each(|at| _ = it.create(entry(at), text.clone()).unwrap()));
+        let ops = self.operations(|it| (0..count).for_each(|at| it.create(entry(at), text.clone()).unwrap()));
         self.save(ops);
         self.model.list(&RepoPath::default()).into_iter().map(|(file, _)| file).collect()
     }

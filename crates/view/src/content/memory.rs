@@ -1,7 +1,7 @@
 //! What is in memory of each file, in the slot of its number: its lock, its image and its track. All share one budget.
 //!
 //! What is cheapest to do without goes first. That is the earlier versions of tracks, and then whatever has gone unused for
-//! longest, where a use of a track counts twice. Past texts have a part of the budget, which the rest may borrow.
+//! longest. Past texts have a part of the budget, which the rest may borrow.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -161,6 +161,14 @@ impl Memory {
         &block[ix as usize % SLOTS_PER_BLOCK]
     }
 
+    /// A node is short of memory when it is behind, and then needs its tracks most. At other times an image gains more for
+    /// its bytes.
+    fn note_use(&self, slot: &mut Slot, part: Part) {
+        let worth = if matches!(part, Part::Track) && self.is_pressed.load(Relaxed) { 2 } else { 1 };
+        let stay = &mut slot.stays[part as usize];
+        stay.uses = (worth * MOST_USES).min(stay.uses + worth);
+    }
+
     fn line_up(&self, ix: FileIx, slot: &mut Slot, part: Part) {
         if !std::mem::replace(&mut slot.stays[part as usize].is_in_line, true) {
             self.line.lock().push_back((ix, part));
@@ -188,7 +196,7 @@ impl Memory {
         let mut locked = slot.lock();
         let cached = Cached::of(slot, &mut locked);
         if std::mem::replace(&mut locked.is_kept, true) {
-            note_use(&mut locked, Part::Image);
+            self.note_use(&mut locked, Part::Image);
             return cached;
         }
         self.images.replace(0, 1);
@@ -251,7 +259,7 @@ impl Memory {
     pub fn use_track(&self, ix: FileIx) -> Option<Tracked> {
         let mut slot = self.slot(ix)?.lock();
         let tracked = slot.track.as_ref()?.tracked.clone();
-        note_use(&mut slot, Part::Track);
+        self.note_use(&mut slot, Part::Track);
         tracked
     }
 
@@ -272,7 +280,7 @@ impl Memory {
         let kept = fits.then(|| Kept { tracked: Some(tracked), weight: weight.min(most), versions, turn });
         let mut slot = self.make_slot(ix).lock();
         let old = self.swap_track(ix, &mut slot, kept);
-        note_use(&mut slot, Part::Track);
+        self.note_use(&mut slot, Part::Track);
         self.line_up(ix, &mut slot, Part::Track);
         drop((slot, old));
         self.shed_versions();
@@ -365,11 +373,6 @@ impl Memory {
     pub fn most_for_track(&self) -> u64 {
         self.capacity() / VERSIONS_SHARE / 8 * 7
     }
-}
-
-fn note_use(slot: &mut Slot, part: Part) {
-    let (stay, worth) = (&mut slot.stays[part as usize], 1 + part as u8);
-    stay.uses = (worth * MOST_USES).min(stay.uses + worth);
 }
 
 #[cfg(test)]

@@ -134,10 +134,30 @@ fn a_track_that_is_dropped_again_and_again_is_rebuilt_from_a_few_links_back() {
 #[test]
 fn a_digest_leaves_no_track_in_memory() {
     let mut scene = Scene::new();
-    (0..20).for_each(|number| _ = scene.create(&format!("{number}")));
+    for file in scene.add_files(20, 3) {
+        // Equal edits take a track, and leave no conflict open.
+        let read = scene.read(file);
+        for _ in 0..2 {
+            let ops = scene.operations(|it| it.splice(&read, 0..1, "same\n").unwrap());
+            scene.save(ops);
+        }
+    }
     scene.view.limit_caches(0);
     scene.view.limit_caches(8);
     hash_ahead(&scene.view);
     assert!(metric(&scene.view, "view_rebuilt_tracks_total") >= 20.0);
     assert_eq!(metric(&scene.view, "view_cache_bytes"), 0.0);
+}
+
+#[test]
+fn a_file_that_a_claim_has_created_is_read_with_no_track_left_over() {
+    let mut scene = Scene::new();
+    let file = scene.create("file");
+    scene.view.limit_caches(0);
+    scene.view.limit_caches(8);
+    let (target, now) = (Target::File(file), scene.view.now().unwrap());
+    assert_eq!(scene.view.content(file, &now).unwrap(), scene.model.content(&target).unwrap());
+    let (_, read) = scene.view.read(&target, &Wanted::default(), None, Effort::Full).unwrap().unwrap();
+    assert_eq!(read.lines.text, scene.read(file).lines.text);
+    assert_eq!(metric(&scene.view, "view_cached_tracks"), 0.0);
 }

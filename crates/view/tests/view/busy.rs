@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::thread;
 
-use ogv_core::api::{Content, FileAnswer, Reading, Target};
+use ogv_core::api::{FileAnswer, Reading, Target};
 use ogv_core::*;
 use ogv_disk::MemoryDisk;
 use ogv_reduce::Picture;
@@ -57,7 +57,9 @@ pub fn check_at(view: &View, crowd: &Crowd, file: usize, pack: usize) {
     let (target, snapshot) = (Target::File(crowd.busy[file]), view.at(&token).unwrap());
     let (_, read) = view.read(&target, &Gist::wanted(), Some(&snapshot), Effort::Full).unwrap().unwrap();
     assert_eq!(Gist::of(&read), crowd.at_pack[pack][file], "file {file} at pack {pack}");
-    let Content::Text(text) = view.content(read.file, &snapshot).unwrap() else { panic!("it is no blob") };
+    let api::Content::Text(text) = view.content(read.file, &snapshot).unwrap() else {
+        panic!("it is no blob")
+    };
     assert_eq!(text, read.lines.text, "file {file} at pack {pack}");
 }
 

@@ -3,8 +3,6 @@
 //! The newest makes a load quick, and those of the last minutes a read of the recent past. So most are in the stash, which
 //! uses their room again. The log keeps a few for good, which bound the work of reading any older cut.
 
-use std::sync::atomic::Ordering;
-
 use bytes::Bytes;
 use ogv_core::{Result, codec, fail};
 use serde::{Deserialize, Serialize};
@@ -18,6 +16,9 @@ use crate::timeline::{Snapshot, Tick};
 const PATCH_BYTES_PER_HEAD_BYTE: usize = 3;
 /// Past this many, a read at a past cut would replay for too long, and it waits only for twice its size.
 const MANY_PATCHES: u32 = 1024;
+/// Saving a track costs about as much as replaying so many links, or one for so many bytes of its checkpoint.
+const DEAR_LINKS: usize = 12;
+const HEAD_BYTES_PER_LINK: usize = 512;
 /// An image waits for this many times as much. It spares no replay once any later patch needs the track.
 const IMAGE_WAIT: u32 = 2;
 /// One is kept for good once the patches since the last of those take this many times its size.
@@ -222,6 +223,11 @@ impl Chains {
         progress.patches >= self.checkpoint_patches && progress.bytes / ratio >= progress.head_bytes
     }
 
+    /// Whether replaying the links that a track has taken costs more than saving it.
+    pub fn is_dear_to_rebuild(&self, progress: &Progress) -> bool {
+        progress.patches as usize >= DEAR_LINKS.max(progress.head_bytes / HEAD_BYTES_PER_LINK)
+    }
+
     /// Whether a track must be saved before it takes more, as that alone puts its old edits out of memory.
     pub fn is_overdue(&self, Reduced { track, progress }: &Reduced) -> bool {
         progress.bulk > MOST_BULK && progress.bulk > track.weight() / BULK_SHARE
@@ -247,7 +253,7 @@ impl Chains {
             return Ok(None);
         }
         let ((state, rows), (previous, previous_track)) = (save(), (last.offset, last.track()));
-        self.checkpoint_bytes[usize::from(is_track)].fetch_add(state.len() as u64, Ordering::Relaxed);
+        self.counts.checkpoint_bytes[usize::from(is_track)].add(state.len());
         let replaced = self.slots_in_use(id, chain, is_track)?;
         let (kind, mut unkept) = (usize::from(is_track), last.unkept);
         unkept[kind] += progress.bytes;

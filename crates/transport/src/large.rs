@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use ogv_core::api::{Call, FileAnswer, Query, Reading, Target};
+use ogv_core::api::{Call, Query, Reading, Target};
 use ogv_core::{Carried, Code, EditId, FileView, Result, SourceIx, Span, Token, Wanted, fail, limits};
 use ogv_reduce::Picture;
 
@@ -50,9 +50,9 @@ impl Client {
         let response = self
             .call(Call::Query(Query::Files { readings: vec![reading], conflicts_at_one_cut: false }))
             .await?;
-        match answer!(response.reply, Files).pop().ok_or_else(wrong_reply)?? {
-            FileAnswer::View(view) => Ok(*view),
-            FileAnswer::Image { head, update } => Picture::updated(None, &update)?.fill(*head, Some(lines)),
+        match answer!(response.reply, Files).pop().ok_or_else(wrong_reply)??.unpack()? {
+            (view, None) => Ok(view),
+            (head, Some(update)) => Picture::updated(None, &update)?.fill(head, Some(lines)),
         }
     }
 }

@@ -3,26 +3,26 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use ogv_core::Result;
 use ogv_core::api::{Removals, Removers, Target};
-use ogv_core::{EditId, Result};
-use ogv_reduce::{Pages, Removed};
+use ogv_reduce::{PageKey, Pages, Removed};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
 use crate::content::{Effort, Looked};
 use crate::{Snapshot, View};
 
-const CACHE_BYTES: u64 = 8 << 20;
+const CACHE_BYTES: u64 = 16 << 20;
 /// What a page takes besides its lines.
 const OVERHEAD: usize = 160;
 
-pub struct KeptPages(Cache<(EditId, u32), Arc<Removed>, Size>);
+pub struct KeptPages(Cache<PageKey, Arc<Removed>, Size>);
 
 #[derive(Clone)]
 struct Size;
 
-impl Weighter<(EditId, u32), Arc<Removed>> for Size {
-    fn weight(&self, _: &(EditId, u32), page: &Arc<Removed>) -> u64 {
+impl Weighter<PageKey, Arc<Removed>> for Size {
+    fn weight(&self, _: &PageKey, page: &Arc<Removed>) -> u64 {
         (OVERHEAD + page.weight()) as u64
     }
 }
@@ -34,12 +34,12 @@ impl Default for KeptPages {
 }
 
 impl Pages for KeptPages {
-    fn get(&self, last: (EditId, u32)) -> Option<Arc<Removed>> {
-        self.0.get(&last)
+    fn get(&self, key: &PageKey) -> Option<Arc<Removed>> {
+        self.0.get(key)
     }
 
-    fn keep(&self, last: (EditId, u32), page: Arc<Removed>) {
-        self.0.insert(last, page);
+    fn keep(&self, key: PageKey, page: Arc<Removed>) {
+        self.0.insert(key, page);
     }
 }
 

@@ -1,9 +1,9 @@
 //! When each file may have had a conflict that it has no more, for the last few minutes of a busy view.
 //!
 //! A conflict's id does not tell its file. With this, the search for one at a past cut looks at the files that were
-//! contested about then, and not at all that have changed since.
+//! contested about then, and not at all that have changed since. Nor does it go through the spells since.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use ogv_core::ConflictId;
@@ -11,23 +11,30 @@ use ogv_core::ConflictId;
 use crate::storage::FileIx;
 use crate::timeline::Tick;
 
-/// They take 24 bytes each.
-const MOST: usize = 1 << 19;
-/// The tag of a spell in which any conflict may have been open.
-const ANY: u32 = 0;
+/// Of each of the two kinds. An end takes about 45 bytes, and any other 24.
+const MOST: usize = 1 << 18;
 
-struct Spell {
+/// The start of a conflict's id, a tick at which that is closed, and its file.
+type End = (u32, Tick, FileIx);
+
+/// A stretch in which a file may have had any conflict.
+struct Unseen {
     after: Tick,
-    /// No less than that of the one before.
     until: Tick,
     ix: FileIx,
-    tag: u32,
 }
 
+/// It has every spell that has ended after the tick `forgotten`.
 #[derive(Default)]
 pub struct Spells {
-    /// Oldest first, with every one that has ended after the tick `forgotten`.
-    all: VecDeque<Spell>,
+    /// Oldest first, and then the same by id.
+    ends: VecDeque<End>,
+    ends_by_id: BTreeSet<End>,
+    /// By the bits of their length, and each list by its ends. So those that reach back to a tick are close together.
+    unseen: Vec<VecDeque<Unseen>>,
+    unseen_count: usize,
+    /// No spell ends later, and none that comes from now on is taken to end earlier.
+    latest: Tick,
     forgotten: Tick,
 }
 
@@ -44,40 +51,109 @@ impl Spells {
 
     /// Notes that a conflict is not open in a file at any cut that has all packs up to `until`.
     pub fn note_end(&mut self, id: ConflictId, ix: FileIx, until: Tick) {
-        self.push(Spell { after: 0, until, ix, tag: tag_of(&id) });
+        if self.ends.len() == MOST
+            && let Some(oldest) = self.ends.pop_front()
+        {
+            self.ends_by_id.remove(&oldest);
+            self.forget(oldest.1);
+        }
+        self.ends.push_back((tag_of(&id), until, ix));
+        self.ends_by_id.insert((tag_of(&id), until, ix));
     }
 
     /// Notes that a file may have any conflict at a cut that has only some of the packs `after` a tick, up to `until`.
     pub fn note_unseen(&mut self, ix: FileIx, after: Tick, until: Tick) {
-        self.push(Spell { after, until, ix, tag: ANY });
-    }
-
-    fn push(&mut self, spell: Spell) {
-        if self.all.len() == MOST
-            && let Some(oldest) = self.all.pop_front()
+        if self.unseen_count == MOST
+            && let Some(list) =
+                self.unseen.iter_mut().min_by_key(|it| it.front().map_or(Tick::MAX, |it| it.until))
+            && let Some(oldest) = list.pop_front()
         {
+            self.unseen_count -= 1;
             self.forget(oldest.until);
         }
-        let until = self.all.back().map_or(0, |last| last.until).max(spell.until);
-        self.all.push_back(Spell { until, ..spell });
+        self.latest = self.latest.max(until);
+        let bits = self.latest.saturating_sub(after).checked_ilog2().unwrap_or(0) as usize;
+        self.unseen.resize_with(self.unseen.len().max(bits + 1), VecDeque::new);
+        self.unseen[bits].push_back(Unseen { after, until: self.latest, ix });
+        self.unseen_count += 1;
     }
 
     /// The files that may have one of `ids` at a cut that has all packs up to `lower` and none beyond `upper`, with
     /// repeats. `None` if that is too long ago to tell.
-    pub fn files(&self, ids: &RangeInclusive<ConflictId>, [lower, upper]: [Tick; 2]) -> Option<Vec<FileIx>> {
-        let tags = tag_of(ids.start())..=tag_of(ids.end());
-        let since = self.all.iter().rev().take_while(|spell| spell.until > lower);
-        let then = since.filter(|it| if it.tag == ANY { it.after < upper } else { tags.contains(&it.tag) });
-        (self.forgotten <= lower).then(|| then.map(|spell| spell.ix).collect())
+    pub fn files(&self, ids: &RangeInclusive<ConflictId>, cut: [Tick; 2]) -> Option<Vec<FileIx>> {
+        let found = self.near(ids, cut).filter_map(|(ix, counts)| counts.then_some(ix));
+        (self.forgotten <= cut[0]).then(|| found.collect())
+    }
+
+    /// The file of each spell that a search goes through, and whether that spell counts.
+    fn near(
+        &self,
+        ids: &RangeInclusive<ConflictId>,
+        [lower, upper]: [Tick; 2],
+    ) -> impl Iterator<Item = (FileIx, bool)> {
+        let last = tag_of(ids.end());
+        let ends =
+            self.ends_by_id.range((tag_of(ids.start()), lower, 0)..).take_while(move |it| it.0 <= last);
+        let unseen = self.unseen.iter().zip(0..).flat_map(move |(list, bits)| {
+            let latest = upper.saturating_add(Tick::MAX >> (Tick::BITS - 1 - bits));
+            list.range(list.partition_point(|it| it.until <= lower)..)
+                .take_while(move |it| it.until <= latest)
+        });
+        ends.map(move |&(_, until, ix)| (ix, until > lower))
+            .chain(unseen.map(move |it| (it.ix, it.after < upper)))
     }
 }
 
-#[test]
-fn a_cut_from_before_the_oldest_spell_gets_no_answer() {
-    let (mut spells, id) = (Spells::default(), ConflictId([1; 32]));
-    spells.note_end(id, 7, 1);
-    (1..MOST as Tick).for_each(|tick| spells.note_unseen(tick as FileIx, tick, tick + 1));
-    assert_eq!(spells.files(&(id..=id), [0, 3]), Some(vec![2, 1, 7]));
-    spells.note_end(ConflictId([2; 32]), 8, MOST as Tick);
-    assert_eq!([0, 1].map(|lower| spells.files(&(id..=id), [lower, 3])), [None, Some(vec![2, 1])]);
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    fn sorted(spells: &Spells, id: ConflictId, cut: [Tick; 2]) -> Option<BTreeSet<FileIx>> {
+        spells.files(&(id..=id), cut).map(BTreeSet::from_iter)
+    }
+
+    #[test]
+    fn a_cut_from_before_the_oldest_spell_gets_no_answer() {
+        let (mut spells, id) = (Spells::default(), ConflictId([1; 32]));
+        spells.note_end(id, 7, 1);
+        (1..=MOST as Tick).for_each(|tick| spells.note_unseen(tick as FileIx, tick, tick + 1));
+        (1..MOST).for_each(|_| spells.note_end(ConflictId([2; 32]), 8, MOST as Tick));
+        assert_eq!(sorted(&spells, id, [0, 3]), Some([1, 2, 7].into()));
+        spells.note_end(ConflictId([2; 32]), 8, MOST as Tick);
+        assert_eq!([0, 1].map(|lower| sorted(&spells, id, [lower, 3])), [None, Some([1, 2].into())]);
+        spells.note_unseen(9, MOST as Tick, MOST as Tick + 1);
+        assert_eq!([1, 2].map(|lower| sorted(&spells, id, [lower, 3])), [None, Some([2].into())]);
+    }
+
+    #[test]
+    fn a_search_finds_the_spells_that_reach_its_cut() {
+        let (mut spells, mut random, mut all) = (Spells::default(), StdRng::seed_from_u64(1), Vec::new());
+        for until in 0..3000 as Tick {
+            let after = until.saturating_sub(random.gen_range(0..2000) >> random.gen_range(0..12));
+            spells.note_unseen(until as FileIx, after, until);
+            all.push((after, until));
+        }
+        for lower in 0..3000 {
+            let upper = lower + random.gen_range(0..4);
+            let reach = all.iter().filter(|&&(after, until)| after < upper && until > lower);
+            let expected = reach.map(|it| it.1 as FileIx).collect();
+            assert_eq!(sorted(&spells, ConflictId([1; 32]), [lower, upper]), Some(expected));
+        }
+    }
+
+    #[test]
+    fn a_search_goes_through_as_many_spells_however_old_its_cut_is() {
+        let passed = |age: Tick| {
+            let (mut spells, mut random) = (Spells::default(), StdRng::seed_from_u64(1));
+            for tick in 100..200 + age {
+                spells.note_end(ConflictId(random.r#gen()), 1, tick);
+                spells.note_unseen(2, tick - random.gen_range(1..100), tick);
+            }
+            let id = ConflictId([1; 32]);
+            spells.near(&(id..=id), [200, 201]).count()
+        };
+        assert_eq!([10_000, 100_000].map(passed), [passed(1000); 2]);
+    }
 }

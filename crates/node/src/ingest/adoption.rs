@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::api::{FileAnswer, Reading, SetFacts, Target};
+use ogv_core::api::{Reading, SetFacts, Target};
 use ogv_core::filing::change_id;
 use ogv_core::{Age, Edit, EditId, Fate, FileId, OpId, Result, Signed, Wanted, fail};
 
@@ -121,9 +121,7 @@ impl AdoptionCheck<'_> {
             rest = &rest[answers.len()..];
             for answer in answers {
                 match answer {
-                    Ok(FileAnswer::View(view) | FileAnswer::Image { head: view, .. }) => {
-                        fates.extend(view.fates)
-                    }
+                    Ok(answer) => fates.extend(answer.unpack()?.0.fates),
                     // An edit may name what is no file.
                     Err(error) if error.code == ogv_core::Code::NotFound => {}
                     Err(error) => return Err(error),

@@ -157,7 +157,7 @@ impl Query {
         }
         let mut by_id = BTreeMap::<_, BTreeMap<_, FileView>>::new();
         for answer in answers {
-            let (FileAnswer::View(mut view) | FileAnswer::Image { head: mut view, .. }) = answer?;
+            let (mut view, _) = answer?.unpack()?;
             for conflict in std::mem::take(&mut view.conflicts) {
                 let files = by_id.entry(conflict.id).or_default();
                 files.insert(view.file, FileView { conflicts: vec![conflict], ..FileView::clone(&view) });

@@ -1,13 +1,14 @@
 //! Conflicts in outline, for lists. What is worked out stays with the conflict until a patch disturbs that, so a list of a
 //! crowded file costs little more than copying it.
 
-use alloc::{collections::BTreeSet, vec::Vec};
+use alloc::{borrow::Cow, collections::BTreeSet, vec::Vec};
 use core::ops::ControlFlow;
 
 use bytes::Bytes;
-use ogv_core::api::{LISTED_CONTENDERS, Outline};
-use ogv_core::{Conflict, ConflictId, ConflictKind, OpId, Result, Source, WantedConflicts, codec};
+use ogv_core::api::{LISTED_CONTENDERS, Outline, Outlines};
+use ogv_core::{Conflict, ConflictId, ConflictKind, OpId, Result, TrackKind, WantedConflicts};
 
+use super::contenders::CONTENDERS;
 use super::reader::{Reader, Sources};
 use super::{FileState, Reading};
 use crate::track::Lookup;
@@ -15,22 +16,25 @@ use crate::track::ledger::{Open, Outlined, Parties, Place};
 use crate::track::record::Ref;
 use crate::{Archive, Track};
 
+/// One answer has no more bytes of outlines that each come with their own sources. Any others share theirs.
+const ENCODED_BYTES: usize = 24 << 20;
+
 impl FileState<'_> {
     /// One conflict, if that is open: without sides, and with at most [`LISTED_CONTENDERS`] waiting edits. See
     /// [`Outline::encode_conflict`].
     pub fn outline(&self, id: ConflictId) -> Result<Option<Bytes>> {
-        if let Some(known) = Reader::new(self.content, self.content_archive).outlined(id)? {
+        let mut content = Reader::new(self.content, self.content_archive);
+        if let Some(known) = content.at_a_slot(id).map(|open| content.outlined(open)).transpose()?.flatten() {
             return Ok(Some(known.bytes.clone()));
         }
         let Some(mut reading) = self.reading()? else { return Ok(None) };
-        let made = reading.outline_alone(id)?;
-        Ok(made.map(|(outline, sources)| Outline::encode_conflict(&outline, &sources.list)))
+        Ok(reading.outline_alone(id)?.map(|made| made.bytes))
     }
 }
 
 impl Reading<'_> {
     /// Makes that outline, and keeps it with the conflict if it can.
-    fn outline_alone(&mut self, id: ConflictId) -> Result<Option<(Conflict, Sources)>> {
+    fn outline_alone(&mut self, id: ConflictId) -> Result<Option<Outlined>> {
         let open = self.content.at_a_slot(id).filter(|it| it.memo.outline.get().is_none());
         let (mut sources, mut outline, mut footings) = (Sources::default(), None, open.map(|_| Vec::new()));
         let wanted = WantedConflicts::Page { id, after: None, limit: LISTED_CONTENDERS };
@@ -44,37 +48,48 @@ impl Reading<'_> {
             Ok(ControlFlow::Break(()))
         })?;
         let Some(outline) = outline else { return Ok(None) };
-        if let Some((open, footings)) = open.zip(footings)
-            && let edits = sources.content_edits()
-            && self.content.track.ledger.shares_receipts(&edits)
-        {
-            let bytes = Outline::encode_conflict(&outline, &sources.list);
-            open.memo.outline.get_or_init(|| Outlined { bytes, edits, footings: footings.into() });
+        let open = open.filter(|_| footings.is_some());
+        let made = Outlined {
+            bytes: Outline::encode_conflict(&outline, &sources.list),
+            contenders: outline.contenders.len() as u32,
+            edits: sources.edits().into_iter().flatten().collect(),
+            footings: footings.unwrap_or_default().into(),
+        };
+        if let Some(open) = open.filter(|_| self.content.track.ledger.shares_receipts(&made.edits)) {
+            open.memo.outline.get_or_init(|| made.clone());
         }
-        Ok(Some((outline, sources)))
+        Ok(Some(made))
     }
 
-    /// The whole outline of a conflict, if that is small enough to be kept with it.
-    pub(super) fn kept_outline(&mut self, id: ConflictId, sources: &mut Sources) -> Result<Option<Conflict>> {
-        if self.content.at_a_slot(id).is_none_or(|it| it.waiting.len() > LISTED_CONTENDERS as usize) {
-            return Ok(None);
-        }
-        let (mut outline, numbers) = match self.content.outlined(id)? {
-            Some(Outlined { bytes, edits, .. }) => {
-                let (outline, own): (Conflict, Vec<Source>) = codec::decode(bytes)?;
-                (outline, sources.take_in(edits, own))
+    /// The first conflicts, as far as one answer has room for their contenders. Those that are small enough to be kept
+    /// come apart, as they are kept.
+    pub(super) fn all_outlines(&mut self, sources: &mut Sources) -> Result<(Vec<Conflict>, Outlines)> {
+        let (mut conflicts, mut encoded, mut count) = (Vec::new(), Vec::new(), 0);
+        for (id, open) in self.all() {
+            let is_small = |open: &&Open| {
+                matches!(open.place, Place::Slot(..)) && open.waiting.len() <= LISTED_CONTENDERS as usize
+            };
+            let alone = match open.filter(is_small).map(|it| self.content.outlined(it)).transpose()? {
+                Some(None) => self.outline_alone(id)?.map(Cow::Owned),
+                kept => kept.flatten().map(Cow::Borrowed),
+            };
+            match alone.filter(|it| encoded.len() + it.bytes.len() <= ENCODED_BYTES) {
+                Some(alone) => {
+                    encoded.extend_from_slice(&alone.bytes);
+                    count += alone.contenders as usize;
+                }
+                None => self.each_conflict(&WantedConflicts::Only(id), |reading, found| {
+                    let conflict = reading.outline(&found, &[], sources)?;
+                    count += conflict.contenders.len();
+                    conflicts.push(conflict);
+                    Ok(ControlFlow::Break(()))
+                })?,
             }
-            None => {
-                let Some((outline, own)) = self.outline_alone(id)? else { return Ok(None) };
-                (outline, sources.take_in(&own.content_edits(), own.list))
+            if count > CONTENDERS {
+                break;
             }
-        };
-        for each in &mut outline.contenders {
-            let settled = each.settles.iter_mut().map(|(source, _)| source);
-            let all = settled.chain(&mut each.keeps).chain(&mut each.builds_on).chain([&mut each.source]);
-            all.for_each(|source| *source = numbers[*source as usize]);
         }
-        Ok(Some(outline))
+        Ok((conflicts, Outlines(encoded.into())))
     }
 }
 
@@ -84,8 +99,8 @@ impl<'a> Reader<'a> {
     }
 
     /// The outline that is kept with a conflict, if it is still true.
-    fn outlined(&mut self, id: ConflictId) -> Result<Option<&'a Outlined>> {
-        let Some(known) = self.at_a_slot(id).and_then(|it| it.memo.outline.get()) else { return Ok(None) };
+    fn outlined(&mut self, open: &'a Open) -> Result<Option<&'a Outlined>> {
+        let Some(known) = open.memo.outline.get() else { return Ok(None) };
         for &edit in &known.footings {
             if !self.record(edit)?.applied() {
                 return Ok(None);
@@ -129,26 +144,16 @@ impl Track {
         self.ledger.conflicts.get(&id).map_or(Ok(&[]), |open| Ok(&self.parties_of(open, archive)?.firm))
     }
 
-    /// The conflicts from `first` on that are of a change or with one, or that have this grant among their [authors](Self::authors_in)
-    /// or the [credited](Self::credited_in).
-    pub fn conflicts_of_changes_or<'a>(
-        &'a self,
+    /// The conflicts from `first` on that are of a change of names or with any change, or that have this grant among their
+    /// [authors](Self::authors_in) or the [credited](Self::credited_in). Ascending, and seldom with any other.
+    pub fn conflicts_that_may_name(
+        &self,
         author: OpId,
         first: ConflictId,
-        archive: &'a dyn Archive,
-    ) -> impl Iterator<Item = Result<ConflictId>> {
-        self.ledger.conflicts.range(first..).filter_map(move |(&id, open)| match open.place {
-            Place::Change(_) => Some(Ok(id)),
-            Place::Slot(..) => self
-                .parties_of(open, archive)
-                .map(|it| {
-                    (it.authors.contains(&author)
-                        || !it.firm.is_empty()
-                        || it.credited.iter().any(|it| it.0 == author))
-                    .then_some(id)
-                })
-                .transpose(),
-        })
+        archive: &dyn Archive,
+    ) -> Result<impl Iterator<Item = ConflictId>> {
+        let index = self.ledger.by_party.clone().unwrap_or_default();
+        index.naming((author, first), &self.ledger.conflicts, move |open| self.parties_of(open, archive))
     }
 
     fn parties_of<'a>(&self, open: &'a Open, archive: &dyn Archive) -> Result<&'a Parties> {
@@ -175,7 +180,9 @@ impl Track {
             credited.extend(header.credits.iter().map(|it| (it.author, header.source.edit.op)));
         }
         let (authors, credited) = (authors.into_iter().collect(), credited.into_iter().collect());
-        Ok(open.memo.authors.get_or_init(|| Parties { authors, credited, firm: firm.into_iter().collect() }))
+        let is_of_names = self.records.kind == TrackKind::Name && matches!(open.place, Place::Change(_));
+        let (may_name_others, firm) = (is_of_names || !firm.is_empty(), firm.into_iter().collect());
+        Ok(open.memo.authors.get_or_init(|| Parties { authors, credited, firm, may_name_others }))
     }
 
     /// The stamp of the first attempt, if this is the conflict of a change that is still landing.

@@ -18,6 +18,8 @@ use crate::track::record::{Ref, Standing};
 use crate::{Map, Set};
 
 const PAGE: Ref = 32;
+/// Where it can, a search takes a long page for so many edits. So the oldest conflict costs no more than about 130 pages.
+const LONG_PAGE: Ref = 1024;
 /// A search goes through so many edits, whichever pages are kept.
 const MOST_EDITS: Ref = 1 << 16;
 /// A quick one gives no answer past so many, or past so many edits or lines that are on no page which was kept.
@@ -33,7 +35,7 @@ const EACH: usize = 16;
 const BEFORE_PASTE: Ref = 512;
 const OWN: usize = 8;
 
-/// What some edits in a row remove, whatever has become of them.
+/// What some edits in a row remove, whatever has become of them. By hash, and then in their order.
 pub struct Removed(Vec<Line>);
 
 #[derive(Clone, Copy)]
@@ -52,21 +54,39 @@ impl Removed {
     pub fn weight(&self) -> usize {
         size_of_val(&self.0[..])
     }
+
+    fn of(mut lines: Vec<Line>) -> Self {
+        lines.sort_by_key(|line| line.hash);
+        Self(lines)
+    }
+
+    fn with_hash(&self, hash: u32) -> impl Iterator<Item = &Line> {
+        self.0[self.0.partition_point(|it| it.hash < hash)..].iter().take_while(move |it| it.hash == hash)
+    }
 }
 
-/// Keeps full pages, each by its last edit and that one's number.
+/// A page's last edit, and the numbers of all.
+pub type PageKey = (EditId, Range<u32>);
+
+/// Keeps full pages.
 pub trait Pages {
-    fn get(&self, last: (EditId, u32)) -> Option<Arc<Removed>>;
-    fn keep(&self, last: (EditId, u32), page: Arc<Removed>);
+    fn get(&self, key: &PageKey) -> Option<Arc<Removed>>;
+    fn keep(&self, key: PageKey, page: Arc<Removed>);
+}
+
+/// How many edits, and how many gaps of those, a search may still read.
+struct Room {
+    edits: usize,
+    gaps: usize,
 }
 
 /// Keeps none.
 impl Pages for () {
-    fn get(&self, _: (EditId, u32)) -> Option<Arc<Removed>> {
+    fn get(&self, _: &PageKey) -> Option<Arc<Removed>> {
         None
     }
 
-    fn keep(&self, _: (EditId, u32), _: Arc<Removed>) {}
+    fn keep(&self, _: PageKey, _: Arc<Removed>) {}
 }
 
 fn hash(line: &[u8]) -> u32 {
@@ -102,30 +122,34 @@ impl FileState<'_> {
             (Map::from_iter(texts), Set::from_iter(sought.authors.iter().copied().map(start_of)));
         // In a busy file the first page is taken whole too, as only whole ones are kept.
         let start = if count - first < PAGE { first } else { first - first % PAGE };
-        let (mut next, mut read, mut room) = (start, 0, if is_quick { QUICK_LINES } else { usize::MAX });
-        while next < count && next - start < MOST_EDITS {
-            let edits = next..count.min((next / PAGE + 1) * PAGE);
-            let (end, is_full) = (edits.end, edits.len() == PAGE as usize);
-            let key = if is_full { Some((reader.header(end - 1)?.source.edit, end)) } else { None };
-            let page = match key.and_then(|key| pages.get(key)) {
-                Some(kept) => kept,
-                None if is_quick && read >= QUICK_READ => return Ok(None),
-                None => {
-                    read += edits.len();
-                    let Some(page) = reader.removed(edits, &mut room)?.map(Arc::new) else { return Ok(None) };
-                    key.into_iter().for_each(|key| pages.keep(key, page.clone()));
-                    page
-                }
+        let (mut next, past) = (start, count.min((start + MOST_EDITS).next_multiple_of(PAGE)));
+        let (edits, gaps) = if is_quick { (QUICK_READ, QUICK_LINES) } else { (usize::MAX, usize::MAX) };
+        let mut room = Room { edits, gaps };
+        while next < past {
+            let is_long = next.is_multiple_of(LONG_PAGE) && past - next >= LONG_PAGE;
+            let end = if is_long { next + LONG_PAGE } else { past.min((next / PAGE + 1) * PAGE) };
+            let Some(page) = reader.page(next..end, pages, &mut room)? else { return Ok(None) };
+            let counts = |line: &&Line, kind| {
+                line.by >= first
+                    && match kind {
+                        Remover::Any => true,
+                        Remover::Telling => line.is_bare || authors.contains(&line.author),
+                        Remover::Wide => line.is_claimed || line.is_bare,
+                        Remover::Own { .. } => false,
+                    }
             };
-            for line in page.0.iter().filter(|line| line.by >= first) {
-                let Some((_, kind, found)) = texts.get_mut(&line.hash) else { continue };
-                let counts = match kind {
-                    Remover::Any => true,
-                    Remover::Telling => line.is_bare || authors.contains(&line.author),
-                    Remover::Wide => line.is_claimed || line.is_bare,
-                    Remover::Own { .. } => false,
-                };
-                found.extend(counts.then_some(*line));
+            if texts.len() < page.0.len() {
+                for (&hash, (_, kind, found)) in &mut texts {
+                    found.extend(page.with_hash(hash).filter(|it| counts(it, *kind)).copied());
+                }
+            } else {
+                for line in &page.0 {
+                    texts
+                        .get_mut(&line.hash)
+                        .filter(|it| counts(&line, it.1))
+                        .into_iter()
+                        .for_each(|it| it.2.push(*line));
+                }
             }
             next = end;
         }
@@ -210,6 +234,34 @@ impl Reader<'_> {
         Ok((first, last))
     }
 
+    /// What these edits remove: a page, a long one, or the file's last few. `None` if there is no `room` to find out.
+    fn page(
+        &mut self,
+        edits: Range<Ref>,
+        pages: &dyn Pages,
+        room: &mut Room,
+    ) -> Result<Option<Arc<Removed>>> {
+        let is_full = edits.len() >= PAGE as usize;
+        let key = if is_full { Some((self.header(edits.end - 1)?.source.edit, edits.clone())) } else { None };
+        if let Some(kept) = key.as_ref().and_then(|key| pages.get(key)) {
+            return Ok(Some(kept));
+        } else if room.edits == 0 {
+            return Ok(None);
+        }
+        room.edits = room.edits.saturating_sub(edits.len().min(PAGE as usize));
+        let page = if edits.len() > PAGE as usize {
+            let mut lines = Vec::new();
+            for first in edits.step_by(PAGE as usize) {
+                let Some(page) = self.page(first..first + PAGE, pages, room)? else { return Ok(None) };
+                lines.extend(&page.0);
+            }
+            Some(Removed::of(lines))
+        } else {
+            self.removed(edits, &mut room.gaps)?
+        };
+        Ok(page.map(Arc::new).inspect(|page| key.into_iter().for_each(|key| pages.keep(key, page.clone()))))
+    }
+
     /// `None` if they spend more gaps than there is `room` for.
     fn removed(&mut self, edits: Range<Ref>, room: &mut usize) -> Result<Option<Removed>> {
         let mut lines = Vec::new();
@@ -233,7 +285,7 @@ impl Reader<'_> {
                 }
             }
         }
-        Ok(Some(Removed(lines)))
+        Ok(Some(Removed::of(lines)))
     }
 
     fn stands(&self, (edit, number): (Ref, u32)) -> bool {

@@ -1,6 +1,6 @@
 //! What an index of open conflicts and the check before saving ask of a track, at a cost that follows the answer.
 
-use alloc::{sync::Arc, vec::Vec};
+use alloc::vec::Vec;
 
 use ogv_core::{Age, ConflictId, ConflictKind, Edit, EditId, Patch, Receipt, Result, Source, Span};
 
@@ -70,12 +70,10 @@ impl Track {
 
     /// Those of them in which `other`, a version of this track, may not have the same edits waiting.
     pub fn conflicts_unlike<'a>(&'a self, other: &'a Track) -> impl Iterator<Item = ConflictId> {
-        let mut theirs = other.ledger.conflicts.iter().peekable();
-        self.ledger.conflicts.iter().filter_map(move |(&id, own)| {
-            while theirs.next_if(|it| *it.0 < id).is_some() {}
-            let is_alike = theirs.next_if(|it| *it.0 == id).is_some_and(|(_, it)| {
-                Arc::ptr_eq(own, it)
-                    || matches!(own.place, Place::Slot(..)) && own.waiting.keys().eq(it.waiting.keys())
+        let theirs = &other.ledger.conflicts;
+        self.ledger.conflicts.unshared_with(theirs).filter_map(|(&id, own)| {
+            let is_alike = theirs.get(&id).is_some_and(|it| {
+                matches!(own.place, Place::Slot(..)) && own.waiting.keys().eq(it.waiting.keys())
             });
             (!is_alike).then_some(id)
         })

@@ -5,6 +5,9 @@ use core::ops::{Bound, RangeBounds};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::Set;
+use crate::steps::count_step;
+
 /// A node with so many entries or children is cut in two. The first change after a copy clones one node of each level.
 const WIDTH: usize = 32;
 
@@ -115,6 +118,20 @@ impl<K: Ord + Copy, V: Clone> Node<K, V> {
         value
     }
 
+    fn height(&self) -> usize {
+        match self {
+            Node::Leaf(_) => 0,
+            Node::Branch(children) => 1 + children[0].1.height(),
+        }
+    }
+
+    fn address(&self) -> usize {
+        match self {
+            Node::Leaf(entries) => Arc::as_ptr(entries).addr(),
+            Node::Branch(children) => Arc::as_ptr(children).addr(),
+        }
+    }
+
     fn last(&self) -> Option<&(K, V)> {
         match self {
             Node::Leaf(entries) => entries.last(),
@@ -153,6 +170,7 @@ impl<K: Ord + Copy, V: Clone> SharedMap<K, V> {
     /// The leaf that would have this key, or else the first.
     #[inline]
     fn place(&self, key: Option<&K>) -> Place<'_, K, V> {
+        count_step();
         let (mut place, mut node) = (Place { entries: &[], before: None, next: None }, self.root.as_ref());
         loop {
             match node {
@@ -251,9 +269,55 @@ impl<K: Ord + Copy, V: Clone> SharedMap<K, V> {
     }
 }
 
+impl<K: Ord + Copy, T> SharedMap<K, Arc<T>> {
+    /// Its entries of which `other` lacks the very value, ascending. It passes over the nodes that the two share.
+    pub fn unshared_with<'a>(
+        &'a self,
+        other: &Self,
+    ) -> impl Iterator<Item = (&'a K, &'a Arc<T>)> + use<'a, K, T> {
+        let (mut own, mut theirs) = (Vec::from_iter(&self.root), Vec::from_iter(&other.root));
+        let highest = own.iter().chain(&theirs).map(|it| it.height()).max().unwrap_or(0);
+        for height in (0..=highest).rev() {
+            let [one, another] = [&own, &theirs].map(|it| Set::from_iter(it.iter().map(|it| it.address())));
+            (own, theirs) = (opened(own, &another, height), opened(theirs, &one, height));
+        }
+        let mut theirs = theirs.into_iter().flat_map(entries_of).peekable();
+        let unshared = own.into_iter().flat_map(entries_of).filter(|(key, value)| {
+            while theirs.next_if(|it| it.0 < *key).is_some() {}
+            !theirs.peek().is_some_and(|it| it.0 == *key && Arc::ptr_eq(value, &it.1))
+        });
+        Vec::from_iter(unshared.map(|(key, value)| (key, value))).into_iter()
+    }
+}
+
+/// Some nodes less those at these addresses, and with its children in place of each branch of this height.
+fn opened<'a, K: Ord + Copy, V: Clone>(
+    nodes: Vec<&'a Node<K, V>>,
+    shared: &Set<usize>,
+    height: usize,
+) -> Vec<&'a Node<K, V>> {
+    let mut next = Vec::new();
+    for node in nodes.into_iter().filter(|it| !shared.contains(&it.address())) {
+        count_step();
+        match node {
+            Node::Branch(children) if node.height() == height => next.extend(children.iter().map(|it| &it.1)),
+            _ => next.push(node),
+        }
+    }
+    next
+}
+
+fn entries_of<K, V>(node: &Node<K, V>) -> &[(K, V)] {
+    match node {
+        Node::Leaf(entries) => entries,
+        Node::Branch(_) => unreachable!("all leaves are equally deep"),
+    }
+}
+
 impl<V: Clone> SharedMap<u32, V> {
     /// As [`SharedMap::get`], for keys that mostly come in a row. A search would wait for memory at each step.
     pub fn get_in_row(&self, key: u32) -> Option<&V> {
+        count_step();
         let (mut node, mut least) = (self.root.as_ref()?, 0);
         let entries = loop {
             match node {
@@ -311,6 +375,25 @@ mod tests {
     fn it_and_its_copies_behave_as_ordered_maps() {
         // The larger has three levels.
         [1000, 6000].into_iter().for_each(behaves_with);
+    }
+
+    #[test]
+    fn two_versions_differ_in_what_a_walk_through_both_finds() {
+        let (mut rng, mut map, mut versions) = (StdRng::seed_from_u64(1), SharedMap::default(), Vec::new());
+        for step in 0..24_000_u32 {
+            let key = rng.gen_range(0..3000);
+            _ = if rng.gen_bool([0.9, 0.0][step as usize / 12_000]) {
+                map.insert(key, Arc::new(()))
+            } else {
+                map.remove(&key)
+            };
+            versions.extend((step < 3 || step % 2000 < 2).then(|| map.clone()));
+        }
+        for (one, other) in versions.iter().flat_map(|one| versions.iter().map(move |other| (one, other))) {
+            let unshared =
+                one.iter().filter(|(key, own)| !other.get(key).is_some_and(|it| Arc::ptr_eq(own, it)));
+            assert!(one.unshared_with(other).eq(unshared));
+        }
     }
 
     fn behaves_with(keys: u32) {

@@ -60,6 +60,8 @@ struct OpenFile {
     parties: BTreeMap<Seat, Box<Party>>,
     /// With how many parties each has.
     ids: BTreeMap<ConflictId, u32>,
+    /// How many of the parties wait on the name track.
+    names: u32,
 }
 
 pub struct Index {
@@ -225,6 +227,9 @@ impl Index {
                 None => file.parties.remove(&seat),
             };
             let old = old.map(|party| *party);
+            if seat.0 == Some(TrackKind::Name) {
+                file.names = file.names + u32::from(new.is_some()) - u32::from(old.is_some());
+            }
             for (party, is_added) in [(&old, false), (&new, true)].into_iter().filter(|_| old != new) {
                 let Some(party) = party else { continue };
                 if count(&mut file.ids, party.id, is_added) {
@@ -282,6 +287,16 @@ impl Index {
         self.open.keys().copied().collect()
     }
 
+    /// The files in `scope` with open conflicts, each with whether an edit waits on its name track.
+    pub fn open_within(&self, scope: &RepoPath) -> Vec<(FileIx, bool)> {
+        let within = self.starting_with(scope).filter(|(path, _)| path.is_within(scope));
+        within.map(|&(_, ix)| (ix, self.open[&ix].names > 0)).collect()
+    }
+
+    fn starting_with(&self, scope: &RepoPath) -> impl Iterator<Item = &(RepoPath, FileIx)> {
+        self.by_path.range((scope.clone(), 0)..).take_while(|(path, _)| path.0.starts_with(&scope.0))
+    }
+
     /// The first `most` conflicts from `first` on that pass `filter` in files that are `wanted`, each with those files.
     pub fn find(
         &self,
@@ -301,14 +316,10 @@ impl Index {
                 Box::new(self.by_id.range((first, 0)..).map(|(&key, _)| key))
             }
             None => {
-                let files = self
-                    .by_path
-                    .range((scope.clone(), 0)..)
-                    .take_while(|(path, _)| path.0.starts_with(&scope.0));
                 let first_ids = |&(_, ix): &(RepoPath, FileIx)| {
                     self.open[&ix].ids.range(first..).take(most).map(move |(&id, _)| (id, ix))
                 };
-                Box::new(BTreeSet::from_iter(files.flat_map(first_ids)).into_iter())
+                Box::new(BTreeSet::from_iter(self.starting_with(scope).flat_map(first_ids)).into_iter())
             }
         };
         let in_range = all.take_while(|(id, _)| ids.as_ref().is_none_or(|ids| id <= ids.end()));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::thread;
 
-use ogv_core::api::{FileAnswer, Reading, Target};
+use ogv_core::api::{Reading, Target};
 use ogv_core::*;
 use ogv_disk::MemoryDisk;
 use ogv_reduce::Picture;
@@ -116,10 +116,10 @@ fn a_crowded_file_is_read_again_at_the_cuts_of_earlier_reads() {
             tokens.push(view.now().unwrap().token);
             for (pack, token) in tokens.iter().enumerate().rev().step_by(7).take(6) {
                 let answer = view.answer(&reading, Some(&view.at(token).unwrap()), Effort::Full);
-                let read = match answer.unwrap().unwrap().1 {
-                    FileAnswer::View(read) => *read,
-                    FileAnswer::Image { head, update } => {
-                        Picture::updated(None, &update).unwrap().fill(*head, None).unwrap()
+                let read = match answer.unwrap().unwrap().1.unpack().unwrap() {
+                    (read, None) => read,
+                    (head, Some(update)) => {
+                        Picture::updated(None, &update).unwrap().fill(head, None).unwrap()
                     }
                 };
                 assert_eq!(Gist::of(&read), crowd.after_pack[pack][0], "seed {seed}, pack {pack} of {fed}");

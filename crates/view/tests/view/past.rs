@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
 
-use ogv_core::api::{FileAnswer, Reading, Target};
+use ogv_core::api::{Reading, Target};
 use ogv_core::*;
 use ogv_disk::MemoryDisk;
 use ogv_reduce::Picture;
@@ -84,12 +84,19 @@ fn a_reader_that_is_sent_only_differences_has_the_models_files() {
                 let (target, old) = (Target::File(file), pictures.remove(&file));
                 let reading =
                     Reading { target, wanted: wanted.clone(), known: old.as_ref().map(Picture::version) };
-                let read = match view.answer(&reading, past.as_ref(), Effort::Full).unwrap().unwrap().1 {
-                    FileAnswer::View(read) => *read,
-                    FileAnswer::Image { head, update } => {
+                let read = match view
+                    .answer(&reading, past.as_ref(), Effort::Full)
+                    .unwrap()
+                    .unwrap()
+                    .1
+                    .unpack()
+                    .unwrap()
+                {
+                    (read, None) => read,
+                    (head, Some(update)) => {
                         differences += usize::from(update.base.is_none() && !update.steps.is_empty());
                         let picture = Picture::updated(old.as_ref(), &update).unwrap();
-                        pictures.entry(file).or_insert(picture).fill(*head, None).unwrap()
+                        pictures.entry(file).or_insert(picture).fill(head, None).unwrap()
                     }
                 };
                 let expected = model.read(&reading.target, &wanted).unwrap();

@@ -56,11 +56,3 @@ impl Sites {
         paths.into_iter().all(|path| self.paths.binary_search(path).is_ok())
     }
 }
-
-impl FileAnswer {
-    /// All of the file but perhaps its lines.
-    pub fn head(&self) -> &crate::FileView {
-        let (Self::View(head) | Self::Image { head, .. }) = self;
-        head
-    }
-}

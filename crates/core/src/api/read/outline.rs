@@ -1,5 +1,7 @@
 //! Conflicts as a list sends them. A busy file's list has the same thousand again and again, so a node keeps each encoded.
 
+use std::collections::HashMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -51,16 +53,52 @@ impl Outline {
             numbers.push(known.unwrap_or(view.sources.len()) as SourceIx);
             view.sources.extend(known.is_none().then_some(source));
         }
-        for each in &mut conflict.contenders {
-            let settled = each.settles.iter_mut().map(|(source, _)| source);
-            for source in settled.chain(&mut each.keeps).chain(&mut each.builds_on).chain([&mut each.source])
-            {
-                let unknown = || Error::new(Code::Malformed, "an outline refers to an edit that it lacks");
-                *source = *numbers.get(*source as usize).ok_or_else(unknown)?;
-            }
-        }
+        renumber(&mut conflict, &numbers)?;
         view.conflicts = vec![conflict];
         Ok((view, later))
+    }
+}
+
+fn renumber(conflict: &mut Conflict, numbers: &[SourceIx]) -> Result<()> {
+    for each in &mut conflict.contenders {
+        let settled = each.settles.iter_mut().map(|(source, _)| source);
+        for source in settled.chain(&mut each.keeps).chain(&mut each.builds_on).chain([&mut each.source]) {
+            let unknown = || Error::new(Code::Malformed, "an outline refers to an edit that it lacks");
+            *source = *numbers.get(*source as usize).ok_or_else(unknown)?;
+        }
+    }
+    Ok(())
+}
+
+/// Conflicts of one file, one after another, each from [`Outline::encode_conflict`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Outlines(pub Bytes);
+
+impl Outlines {
+    /// Puts them among the conflicts of their file's view.
+    pub fn add_to(&self, view: &mut FileView) -> Result<()> {
+        if self.0.is_empty() {
+            return Ok(());
+        }
+        let is_credit = |number: &SourceIx| view.carried.binary_search_by_key(number, |it| it.writer).is_ok();
+        let own = (0..).zip(&view.sources).filter(|(number, _)| !is_credit(number));
+        let mut known = HashMap::<_, _>::from_iter(own.map(|(number, source)| (source.edit, number)));
+        let (mut rest, mut numbers) = (&self.0[..], Vec::new());
+        while !rest.is_empty() {
+            let (mut conflict, sources): (Conflict, Vec<Source>);
+            ((conflict, sources), rest) = codec::take(rest)?;
+            numbers.clear();
+            numbers.extend(sources.into_iter().map(|source| {
+                *known.entry(source.edit).or_insert_with(|| {
+                    view.sources.push(source);
+                    view.sources.len() as SourceIx - 1
+                })
+            }));
+            renumber(&mut conflict, &numbers)?;
+            view.conflicts.push(conflict);
+        }
+        view.conflicts.sort_by_key(|conflict| conflict.id);
+        Ok(())
     }
 }
 

@@ -10,7 +10,7 @@ use ogv_core::{Result, codec, fail};
 use serde::{Deserialize, Serialize};
 
 use super::{Chain, Chains, Link, Reduced, TrackId};
-use crate::storage::{Key, Owner, Slot, decode};
+use crate::storage::{Batch, Key, Owner, Slot, decode};
 use crate::timeline::{Snapshot, Tick};
 
 /// A checkpoint waits until the patches since the last take this many times its size, which bounds the
@@ -124,7 +124,7 @@ pub struct Prepared {
     /// Of what was saved, once it is.
     pub progress: Progress,
     pub previous: u64,
-    pub rows: Vec<Key<'static>>,
+    pub rows: Batch,
     /// Its own slot of the stash, and those of the checkpoints that it replaces.
     pub slot: Option<Slot>,
     pub replaced: Vec<Slot>,
@@ -272,7 +272,7 @@ impl Chains {
         Ok(Some(Prepared {
             progress: Progress::from(id, &head, state.len()),
             previous,
-            rows,
+            rows: Batch::of(rows.into_iter().map(Key::bytes).collect()),
             slot,
             replaced,
         }))

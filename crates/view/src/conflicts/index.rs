@@ -67,6 +67,8 @@ struct OpenFile {
 pub struct Index {
     rows: Rows,
     pub queue: Queue,
+    /// The files with many conflicts that may be due for a checkpoint.
+    pub unsaved: BTreeSet<FileIx>,
     open: FxHashMap<FileIx, OpenFile>,
     /// With whether it is known to be in no other file.
     by_id: BTreeMap<(ConflictId, FileIx), bool>,
@@ -114,6 +116,7 @@ impl Index {
         let mut index = Index {
             rows,
             queue,
+            unsaved: BTreeSet::new(),
             open,
             by_id,
             closed,

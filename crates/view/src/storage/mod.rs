@@ -26,6 +26,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use stash::Stash;
 pub use stash::{Owner, Slot};
+pub use table::Batch;
 use table::Table;
 
 /// Whoever appends writes the logs out past this. Upkeep does so long before.

@@ -7,7 +7,7 @@ use ogv_core::Result;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::table::{KeyBytes, Table};
+use super::table::{Batch, KeyBytes, Table};
 use super::{Key, decode};
 
 #[derive(Clone)]
@@ -28,6 +28,10 @@ impl Rows {
 
     pub fn put_raw(&self, key: KeyBytes, row: &impl Serialize) {
         with_value(row, |value| self.0.put(&key, Some(value)));
+    }
+
+    pub fn add(&self, batch: Batch) {
+        self.0.add(batch);
     }
 
     pub fn remove(&self, key: Key) {

@@ -32,7 +32,7 @@ pub struct Layer {
 
 /// Of the first `count` rows, the number of the last with each key.
 #[derive(Default)]
-struct Order {
+pub struct Order {
     count: usize,
     numbers: BTreeMap<KeyBytes, u32>,
 }
@@ -161,7 +161,7 @@ impl Layer {
     }
 
     /// With every row that was put before this call.
-    fn order(&self) -> RwLockReadGuard<'_, Order> {
+    pub fn order(&self) -> RwLockReadGuard<'_, Order> {
         let (count, order) = (self.len(), self.order.read());
         if order.count >= count {
             return order;

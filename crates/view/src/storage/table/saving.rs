@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use super::layer::in_order;
 use super::merge::{Merge, Source};
 use super::run::{Cursor, Listing, Run, Writer};
-use super::{Frozen, Table, kind_of};
+use super::{Frozen, Layers, Table, kind_of};
 use crate::storage::decode;
 
 const LIST: &str = "runs";
@@ -123,19 +123,27 @@ impl Table {
         let mut fresh = Vec::from_iter(self.fresh.iter().map(|layer| layer.write()));
         let used = (0..=u8::MAX).zip(&mut fresh).filter(|(_, layer)| layer.len() > 0);
         let frozen = Frozen::from_iter(used.map(|(kind, layer)| (kind, std::mem::take(&mut **layer))));
-        self.layers.write().frozen.insert(0, Arc::new(frozen));
+        let mut layers = self.layers.write();
+        layers.frozen.insert(0, Arc::new(frozen));
+        layers.batches = 0;
     }
 
     /// Adds the rows that `give` puts to those that were last set aside.
     pub fn freeze_also(&self, give: impl FnOnce(&mut dyn FnMut(&[u8], &[u8]))) {
         let mut frozen = Frozen::new();
         give(&mut |key, value| frozen.entry(kind_of(key)).or_default().put(key, Some(value)));
-        self.layers.write().frozen.insert(0, Arc::new(frozen));
+        let Layers { frozen: all, batches, .. } = &mut *self.layers.write();
+        all.insert(*batches, Arc::new(frozen));
+    }
+
+    fn set_aside(&self) -> Vec<Arc<Frozen>> {
+        let layers = self.layers.read();
+        layers.frozen[layers.batches..].to_vec()
     }
 
     /// Makes the rows that were set aside durable, all or none. One call at a time.
     pub async fn commit(self: &Arc<Self>) -> Result<()> {
-        let (table, frozen) = (self.clone(), self.layers.read().frozen.clone());
+        let (table, frozen) = (self.clone(), self.set_aside());
         let layers = frozen.len();
         let write = move || -> Result<_> {
             let layers = frozen.iter().flat_map(|kinds| kinds.values());

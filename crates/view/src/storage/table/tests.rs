@@ -82,3 +82,26 @@ async fn a_table_opens_and_recovers_however_many_compactions_it_has_missed() {
     assert_eq!(table.layers.read().runs.len(), 1);
     assert_eq!(scan(&table, &[], &[]), [(vec![0; 3], 299_u16.to_be_bytes().to_vec())]);
 }
+
+#[tokio::test]
+async fn a_large_batch_is_added_whole_and_goes_with_the_first_commit_that_is_begun_after_it() {
+    let disk = MemoryDisk::new(1);
+    let table = open(&disk);
+    let batch = |number: u8| {
+        let batch =
+            Batch::of((0..5000_u16).map(|n| [&[0, number][..], &n.to_be_bytes()].concat().into()).collect());
+        assert!(batch.few.is_empty());
+        batch
+    };
+    let counts = |table: &Table| [1, 2, 3].map(|number| scan(table, &[0, number], &[]).len());
+    table.add(batch(1));
+    table.freeze();
+    table.add(batch(2));
+    table.freeze_also(|put| put(&[0, 3, 0], &[]));
+    table.commit().await.unwrap();
+    assert_eq!([&table, &open(&disk)].map(|it| counts(it)), [[5000, 5000, 1], [5000, 0, 1]]);
+    assert_eq!(table.get(&[0, 2, 0, 7], |value| Ok(value.len())).unwrap(), Some(0));
+    table.freeze();
+    table.commit().await.unwrap();
+    assert_eq!((counts(&open(&disk)), table.bytes_in_memory()), ([5000, 5000, 1], 0));
+}

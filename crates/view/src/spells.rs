@@ -39,7 +39,7 @@ pub struct Spells {
 }
 
 /// Tags are in the order of their ids.
-fn tag_of(id: &ConflictId) -> u32 {
+pub fn tag_of(id: &ConflictId) -> u32 {
     u32::from_be_bytes(id.0.as_chunks().0[0])
 }
 

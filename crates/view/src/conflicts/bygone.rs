@@ -53,7 +53,8 @@ impl AtCut {
     /// `None` says that the file had no conflict.
     pub fn note(&self, ix: FileIx, look: Option<&Look>) {
         let ids = look.into_iter().flat_map(|look| {
-            let on_tracks = TrackKind::BOTH.into_iter().flat_map(|kind| look.seen.track(kind).0.conflict_ids());
+            let on_tracks =
+                TrackKind::BOTH.into_iter().flat_map(|kind| look.seen.track(kind).0.conflict_ids());
             on_tracks.chain(look.clash.as_ref().map(|clash| clash.id))
         });
         let tags = Box::from_iter(ids.take(MOST_IDS + 1).map(|id| tag_of(&id)));

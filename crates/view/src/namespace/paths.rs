@@ -9,7 +9,7 @@ use ogv_core::{RepoPath, Result};
 use parking_lot::RwLock;
 use smallvec::SmallVec;
 
-use super::clashes::{ClashIx, Clashes};
+use super::clashes::{ClashIx, Clashes, Part};
 use super::sites::Sites;
 use super::sole::SoleClaimants;
 use crate::storage::keys::path_and_file;
@@ -129,26 +129,28 @@ impl Paths {
             self.directories.insert(RepoPath::new(&parent.0), ());
         }
         let clashes = self.clashes.read();
-        let around =
-            Vec::from_iter(path.directories().chain([path.clone()]).filter_map(|it| clashes.at(&it)));
+        let above = path.directories().filter_map(|it| Some((clashes.at(&it)?, Part::Beneath)));
+        let around = Vec::from_iter(above.chain(clashes.at(path).map(|it| (it, Part::Claimant))));
         drop(clashes);
-        around.into_iter().for_each(|clash| self.add_clash(clash, ix));
+        around.into_iter().for_each(|(clash, part)| self.add_clash(clash, ix, part));
         Ok(serial)
     }
 
     /// Notes that the files at or beneath `path` may have rivals.
     pub fn contest(&self, path: &RepoPath) -> Result<()> {
         if self.clashes.read().at(path).is_none() {
-            let (files, clash) = (self.within(path, usize::MAX)?, self.clashes.write().begin(path, 0));
+            let (claimants, files) = (self.claimants(path)?, self.within(path, usize::MAX)?);
+            let clash = self.clashes.write().begin(path, 0);
             self.rows.put(Key::Clash(clash), path);
-            files.into_iter().flatten().for_each(|ix| self.add_clash(clash, ix));
+            claimants.into_iter().for_each(|(ix, _)| self.add_clash(clash, ix, Part::Claimant));
+            files.into_iter().flatten().for_each(|ix| self.add_clash(clash, ix, Part::Beneath));
         }
         Ok(())
     }
 
-    fn add_clash(&self, clash: ClashIx, ix: FileIx) {
-        if self.clashes.write().add(clash, ix) {
-            self.rows.put(Key::Clashing(clash, ix), &(clash, ix));
+    fn add_clash(&self, clash: ClashIx, ix: FileIx, part: Part) {
+        if self.clashes.write().add(clash, ix, part) {
+            self.rows.put(Key::Clashing(clash, ix), &(clash, ix, part));
         }
     }
 
@@ -247,7 +249,7 @@ impl Paths {
 
     /// The files that have ever claimed a path which clashes with one that any of `files` has.
     pub fn clashing_with(&self, files: impl Iterator<Item = FileIx>) -> BTreeSet<FileIx> {
-        self.clashes.read().around(files)
+        self.clashes.read().around(files).into_iter().collect()
     }
 
     /// Notes that these files have new names by `tick`, and gives all whose rivals that may change, with repeats.
@@ -266,6 +268,6 @@ impl Paths {
     /// The files whose rivals may have changed after `tick`, with repeats.
     pub fn stirred_after(&self, tick: Tick) -> Vec<FileIx> {
         let by_notes = self.sites().stirred_after(tick);
-        self.clashes.read().stirred_after(tick).chain(by_notes).collect()
+        [self.clashes.read().stirred_after(tick), by_notes].concat()
     }
 }

@@ -68,6 +68,9 @@ def follow(cluster: Cluster, load: subprocess.Popen[bytes], options: argparse.Na
         if load.poll() is not None:
             return
         ended, after = status()
+        # A node that does not answer makes the next stretch longer.
+        if not all(node["metrics"] for node in after):
+            continue
         print(json.dumps({"second": round(ended - start)} | stretch(before, after, ended - began)), flush=True)
         began, before = ended, after
 

@@ -1,7 +1,7 @@
 //! What a node must know of a file's holds, to put back work that a stalled pack has taken out of the tree.
 
 use ogv_core::api::Target;
-use ogv_core::{Cut, FileId, Held, Position, Result, Role, TrackKind};
+use ogv_core::{Cut, FileId, FileView, Held, Position, Result, Role, Token, TrackKind};
 
 use crate::{Snapshot, View};
 
@@ -13,6 +13,26 @@ impl View {
         drop(index);
         files.retain(|&ix| self.files.get(ix).tick().max(self.namespace.paths.stirred(ix)) > since.lower);
         self.files.by_id(files, None).into_iter().map(|(file, _)| file).collect()
+    }
+
+    /// A file at `now` with no lines, and in outline the conflicts in which an edit may stand that came with the pack
+    /// `first` or a later one of its stream. `without` is a cut that lacks those.
+    pub fn won_by(&self, file: FileId, first: Position, without: &Token, now: &Snapshot) -> Result<FileView> {
+        let (ix, since) = (self.find_served(&Target::File(file), now)?, self.at(without)?.lower);
+        // The winner of its path is another file's edit.
+        let mut ops = Vec::from_iter(self.namespace.rival(ix, now)?.map(|it| it.source.edit.op));
+        let stored = self.files.get(ix);
+        for track in TrackKind::BOTH {
+            let mut decoder = self.chains.decoder(stored.track(ix, track));
+            for link in self.chains.links_after(stored.track(ix, track), *stored.chain(track), since) {
+                let link = link?;
+                let position = link.pack.position;
+                if position.stream == first.stream && position.number >= first.number {
+                    ops.push(decoder.head(&link)?.0.op);
+                }
+            }
+        }
+        self.contents.visit(ix, now)?.state().outlines_naming(ops)
     }
 
     /// What a `Hold` must name to take an applied edit out: that, and all that is built on it. It is nothing if a change

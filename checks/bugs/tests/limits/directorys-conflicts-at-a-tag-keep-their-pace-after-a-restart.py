@@ -1,12 +1,8 @@
-# Known issue: If you list a directory's conflicts at a tag or token from before the nodes' last restart, each held change there costs a look at every file that has had a conflict since: a minute for a thousand. List all conflicts, and pick by path. [broken promise, race]
 """Input: one node. `app` has 200 held changes to two files, and a tag is made. Then 1,000 files elsewhere each have a conflict,
 which is decided, and the node is restarted. A program lists the conflicts of `app` at the tag.
 Right: a read at a tag is answered at any time (concepts), and the cluster returns to its pace after a fault (operating). So the
-list costs the node about what it did before the restart.
-Wrong: it costs the held changes times the files that have had a conflict since. Under load, a list of 1,400 took a minute, and the list of
-the whole tree a second.
-Cause: for a list with a scope, `outline_from_some` asks for each held change again, by its id. `Spells` narrows that search, but
-is only in memory. Without it, `Index::unsure_for` gives all files that have been contested since the cut.
+list looks at each file that has had a conflict since no more than once, and at a few for each held change.
+Wrong: it looks at all of those files for each held change. Under load, a list of 1,400 took a minute.
 CONTROL=1 leaves out the restart.
 """
 
@@ -25,18 +21,17 @@ def rewritten(paths):
     return files
 
 
-def ticks():
-    fields = Path(f"/proc/{node['pid']}/stat").read_text().rpartition(")")[2].split()
-    return int(fields[11]) + int(fields[12])
+def looks():
+    return cli("cluster", "status", ROOT / "cluster")["nodes"][0]["metrics"]["view_conflict_looks_total"]
 
 
 def cost():
-    """The node's processor time for one list, once the files are in its memory."""
+    """How many files the node looks at for one list."""
     then = repo.at("before")
     then.conflicts()
-    began = ticks()
+    began = looks()
     len(then.conflicts("app")) == HELD or verdict(False, "the list is not whole")
-    return ticks() - began
+    return looks() - began
 
 
 stale = rewritten(["app/a", "app/b"])
@@ -53,4 +48,4 @@ if not CONTROL:
     cli("cluster", "down", ROOT / "cluster")
     [node] = cluster_up("cluster")
 after = cost()
-verdict(after < 5 * max(before, 20), f"the list took {before} ticks of the node's time, and then {after}")
+verdict(after < 5 * max(before, OTHERS), f"the list looked at {before} files, and then {after}")

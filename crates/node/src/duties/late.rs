@@ -15,7 +15,7 @@ use ogv_core::{
     Body, Code, Conflict, ConflictKind, Contender, Cut, Edit, Fate, FileId, FileView, Held, Level, OpId,
     Position, codec,
 };
-use ogv_core::{Result, StreamId, Terms, Token, TrackKind, Wanted, WantedConflicts};
+use ogv_core::{Result, StreamId, Terms, Token, TrackKind, Wanted};
 use ogv_disk::{Disk, blocking};
 use ogv_transport::Client;
 use ogv_view::Snapshot;
@@ -282,9 +282,8 @@ impl Duties {
         }
         loop {
             let now = live.view.now()?;
-            let wanted =
-                Wanted { lines: Some(0..0), conflicts: WantedConflicts::Outline, ..Wanted::default() };
-            let view = read(&client.at(Token::clone(&now.token)), file, wanted).await?;
+            let (first, without, at) = (late.first, late.without.clone(), now.clone());
+            let view = live.slowly(move |view| view.won_by(file, first, &without, &at)).await?;
             let before = client.at(Token::clone(&late.without));
             let (mut held, mut late_edits) = (BTreeSet::new(), BTreeSet::new());
             for (winner, lost_at) in intruders(live, &client, &view, late).await? {

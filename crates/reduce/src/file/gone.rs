@@ -21,7 +21,7 @@ const MOVES: usize = 1 << 28;
 const ANCHORS: usize = 4;
 
 /// The edit that first wrote a line, and its number there.
-pub(super) type LineId = (EditId, u32);
+pub(crate) type LineId = (EditId, u32);
 
 #[derive(Clone, Copy)]
 pub(super) struct Ghost {

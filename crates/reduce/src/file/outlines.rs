@@ -13,11 +13,14 @@ use super::reader::{Reader, Sources};
 use super::{FileState, Reading};
 use crate::track::Lookup;
 use crate::track::ledger::{Open, Outlined, Parties, Place};
+use crate::track::parties::Sought;
 use crate::track::record::Ref;
 use crate::{Archive, Track};
 
 /// One answer has no more bytes of outlines that each come with their own sources. Any others share theirs.
 const ENCODED_BYTES: usize = 24 << 20;
+/// About what the outline of two edits takes.
+const USUAL_BYTES: usize = 384;
 
 impl FileState<'_> {
     /// One conflict, if that is open: without sides, and with at most [`LISTED_CONTENDERS`] waiting edits. See
@@ -64,7 +67,8 @@ impl Reading<'_> {
     /// The first conflicts, as far as one answer has room for their contenders. Those that are small enough to be kept
     /// come apart, as they are kept.
     pub(super) fn all_outlines(&mut self, sources: &mut Sources) -> Result<(Vec<Conflict>, Outlines)> {
-        let (mut conflicts, mut encoded, mut count) = (Vec::new(), Vec::new(), 0);
+        let mut encoded = Vec::with_capacity(ENCODED_BYTES.min(USUAL_BYTES * self.open_conflicts() as usize));
+        let (mut conflicts, mut count) = (Vec::new(), 0);
         for (id, open) in self.all() {
             let is_small = |open: &&Open| {
                 matches!(open.place, Place::Slot(..)) && open.waiting.len() <= LISTED_CONTENDERS as usize
@@ -152,20 +156,30 @@ impl Track {
         first: ConflictId,
         archive: &dyn Archive,
     ) -> Result<impl Iterator<Item = ConflictId>> {
+        self.conflicts_sought(Sought::Naming(author), first, archive)
+    }
+
+    pub(super) fn conflicts_sought(
+        &self,
+        sought: Sought,
+        first: ConflictId,
+        archive: &dyn Archive,
+    ) -> Result<impl Iterator<Item = ConflictId>> {
         let index = self.ledger.by_party.clone().unwrap_or_default();
-        index.naming((author, first), &self.ledger.conflicts, move |open| self.parties_of(open, archive))
+        index.find((sought, first), &self.ledger.conflicts, move |open| self.parties_of(open, archive))
     }
 
     fn parties_of<'a>(&self, open: &'a Open, archive: &dyn Archive) -> Result<&'a Parties> {
         if let Some(known) = open.memo.authors.get() {
             return Ok(known);
         }
-        let (mut reader, mut edits) = (Reader::new(self, archive), Vec::new());
+        let (mut reader, mut edits, mut may_borrow) = (Reader::new(self, archive), Vec::new(), false);
         if let Place::Slot(_, holder) = open.place {
             edits.extend(holder);
         }
         for &edit in open.waiting.values() {
             edits.push(edit);
+            may_borrow = may_borrow || reader.may_borrow(edit)?;
             if open.kind(self.records.kind) != ConflictKind::PendingChange {
                 let record = reader.record(edit)?;
                 reader.spenders(record.shape.others_slots(), &mut edits)?;
@@ -182,7 +196,7 @@ impl Track {
         let (authors, credited) = (authors.into_iter().collect(), credited.into_iter().collect());
         let is_of_names = self.records.kind == TrackKind::Name && matches!(open.place, Place::Change(_));
         let (may_name_others, firm) = (is_of_names || !firm.is_empty(), firm.into_iter().collect());
-        Ok(open.memo.authors.get_or_init(|| Parties { authors, credited, firm, may_name_others }))
+        Ok(open.memo.authors.get_or_init(|| Parties { authors, credited, firm, may_name_others, may_borrow }))
     }
 
     /// The stamp of the first attempt, if this is the conflict of a change that is still landing.

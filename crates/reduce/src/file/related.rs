@@ -3,13 +3,15 @@
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 
+use hashbrown::hash_map::Entry;
 use ogv_core::{Result, Span};
 
-use super::gone::added_by;
+use super::gone::{LineId, added_by};
 use super::reader::Reader;
-use crate::Set;
 use crate::track::Lookup;
 use crate::track::record::{CREATE, Line, Record, Ref};
+use crate::track::threads::{WIDE, follow, thread_of_credited, thread_of_own};
+use crate::{Map, Set};
 
 impl Reader<'_> {
     /// `asked`, and each edit since that has put in or taken out one of their lines or a neighbour of those, or that
@@ -31,29 +33,55 @@ impl Reader<'_> {
                 self.note_ends(line, &mut found)?;
             }
         }
-        for edit in asked.first().map_or(0..0, |&first| first + 1..self.track.records.count()) {
-            // Most are passed over, and so are not remembered.
-            let record = self.track.records.read(edit, self.archive)?;
-            if is_plain(edit, &record) {
-                continue;
-            }
-            let beside = record.shape.hunks.iter().flat_map(|hunk| [hunk.before, hunk.after]).flatten();
-            let mut changed = self.changed_by(edit, &record)?;
-            // An edit that it has taken may be older than all that were asked about.
-            for &subject in record.shape.settles.iter().filter(|_| !record.shape.hunks.is_empty()) {
-                if Some(&subject) < asked.first() {
-                    let held = self.track.records.read(subject, self.archive)?;
-                    changed.extend(self.changed_by(subject, &held)?);
-                }
-            }
-            for line in changed.into_iter().chain(beside) {
-                if lines.contains(&self.identify(line)?) {
-                    found.insert(edit);
-                    self.note_ends(line, &mut found)?;
-                }
+        let Some(&first) = asked.first() else { return Ok(found) };
+        let threaded = self.on_threads_of(&lines, first)?;
+        for edit in first + 1..self.track.records.count() {
+            // CHECK
+            assert!(threaded.contains(&edit) || self.met_by(edit, first, &lines)?.is_empty()); // CHECK
+        } // CHECK
+        for edit in threaded {
+            for line in self.met_by(edit, first, &lines)? {
+                found.insert(edit);
+                self.note_ends(line, &mut found)?;
             }
         }
         Ok(found)
+    }
+
+    /// Some edits after `first`, among which are all that have [met](Self::met_by) any of these lines.
+    pub(crate) fn on_threads_of(&mut self, lines: &Set<LineId>, first: Ref) -> Result<BTreeSet<Ref>> {
+        let (mut threads, mut writers, mut found) = (BTreeSet::from([WIDE]), Map::default(), BTreeSet::new());
+        for &(writer, number) in lines {
+            let own = match writers.entry(writer) {
+                Entry::Occupied(known) => *known.get(),
+                Entry::Vacant(new) => *new.insert(self.track.records.find(writer, self.archive)?),
+            };
+            threads.extend(
+                own.map(|own| thread_of_own(own, number)).into_iter().chain([thread_of_credited(writer)]),
+            );
+        }
+        threads.into_iter().try_for_each(|thread| follow(self, thread, first, &mut found)).map(|()| found)
+    }
+
+    /// Those of `lines` that an edit changes or has beside it, unless it is plain.
+    pub(crate) fn met_by(&mut self, edit: Ref, first: Ref, lines: &Set<LineId>) -> Result<Vec<Line>> {
+        let (record, mut met) = (self.record(edit)?, Vec::new());
+        if is_plain(edit, &record) {
+            return Ok(met);
+        }
+        let beside = record.shape.hunks.iter().flat_map(|hunk| [hunk.before, hunk.after]).flatten();
+        let mut changed = self.changed_by(edit, &record)?;
+        // An edit that it has taken may be older than all that were asked about.
+        for &subject in
+            record.shape.settles.iter().filter(|&&it| it < first && !record.shape.hunks.is_empty())
+        {
+            let held = self.record(subject)?;
+            changed.extend(self.changed_by(subject, &held)?);
+        }
+        for line in changed.into_iter().chain(beside) {
+            met.extend(lines.contains(&self.identify(line)?).then_some(line));
+        }
+        Ok(met)
     }
 
     /// The lines that an edit's hunks remove and add.
@@ -78,8 +106,5 @@ impl Reader<'_> {
 /// Whether it was never settled, settles nothing and copies no line. All that such an edit does to others' lines is to
 /// spend their gaps, which lead to it.
 fn is_plain(edit: Ref, record: &Record) -> bool {
-    record.settled_by.is_none()
-        && record.shape.settles.is_empty()
-        && record.header.credits.is_empty()
-        && record.shape.pieces.iter().all(|(_, lines)| lines.edit == edit)
+    record.settled_by.is_none() && record.shape.settles.is_empty() && !record.borrows(edit)
 }

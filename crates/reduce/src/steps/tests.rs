@@ -195,3 +195,31 @@ fn a_late_decider_finds_who_removed_a_line_in_few_pages() {
         steps(search)
     }));
 }
+
+#[test]
+fn an_undo_passes_over_no_conflict_and_no_decision_on_other_lines() {
+    assert_level(CONFLICTS.map(|count| {
+        let mut file = File::with_conflicts(0);
+        let (undone, mut last) = (file.write(ANN, file.id.0, 5, &[]), file.write(ANN, file.id.0, 0, &[]));
+        // The neighbour of these is no line of the same writer as a neighbour of what is undone.
+        let lines = vec![Piece::Text("a\nb\nc\n".into())];
+        let hunks = vec![Hunk { spends: vec![Span { edit: last, start: 0, count: 2 }], lines }];
+        let (settles, keeps, terms) = Default::default();
+        last =
+            file.add(ABSENT, Edit::Content { file: file.id.0, hunks, settles, keeps, terms }, vec![last.op]);
+        last = file.write(ABSENT, last, 1, &[]);
+        for round in 0..2 * count {
+            let [won, held] = file.contest([ABSENT; 2], last, 0);
+            last = if round % 2 == 0 { won } else { file.write(ABSENT, won, 0, &[held]) };
+        }
+        let rival = file.write(BOB, file.id.0, 5, &[]);
+        let decision = file.write(BOB, undone, 0, &[rival]);
+        assert_eq!(file.read(WantedConflicts::Borrowing).conflicts, []);
+        steps(|| {
+            let view = file.read(WantedConflicts::Undoing(vec![undone.op, Trace::RELATED]));
+            let traced = view.trace.iter().flat_map(|it| &it.edits).map(|it| view.source(it.source).edit);
+            assert_eq!(Vec::from_iter(traced), [undone, rival, decision]);
+            assert_eq!(file.read(WantedConflicts::Borrowing).conflicts, []);
+        })
+    }));
+}

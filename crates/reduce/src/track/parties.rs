@@ -17,6 +17,15 @@ use super::shared::{SharedMap, SharedSet};
 pub const MANY_CONFLICTS: usize = 16;
 /// Stands for every author. A grant that starts so only makes others look at its conflicts.
 const ANYONE: u64 = 0;
+/// The same for those that [may borrow](Parties::may_borrow).
+const BORROWERS: u64 = 1;
+
+/// Which conflicts are wanted. Seldom, others come with them.
+#[derive(Clone, Copy)]
+pub enum Sought {
+    Naming(OpId),
+    Borrowing,
+}
 
 type Conflicts = SharedMap<ConflictId, Arc<Open>>;
 
@@ -37,14 +46,15 @@ fn start_of(author: &OpId) -> u64 {
 
 fn keys(id: ConflictId, parties: &Parties) -> impl Iterator<Item = (u64, ConflictId)> {
     let grants = parties.authors.iter().chain(parties.credited.iter().map(|it| &it.0));
-    grants.map(start_of).chain(parties.may_name_others.then_some(ANYONE)).map(move |start| (start, id))
+    let marks = [parties.may_name_others.then_some(ANYONE), parties.may_borrow.then_some(BORROWERS)];
+    grants.map(start_of).chain(marks.into_iter().flatten()).map(move |start| (start, id))
 }
 
 impl ByParty {
-    /// Those of `conflicts` from `first` on that may name the author, ascending.
-    pub fn naming<'a, F: Fn(&'a Open) -> Result<&'a Parties>>(
+    /// Those of `conflicts` from `first` on that are sought, ascending.
+    pub fn find<'a, F: Fn(&'a Open) -> Result<&'a Parties>>(
         &self,
-        (author, first): (OpId, ConflictId),
+        (sought, first): (Sought, ConflictId),
         conflicts: &'a Conflicts,
         parties_of: F,
     ) -> Result<impl Iterator<Item = ConflictId> + use<F>> {
@@ -59,9 +69,12 @@ impl ByParty {
         ids.extend(come.into_iter().flat_map(|(id, parties)| keys(id, parties)).map(|key| (key, ())));
         let (ids, _old) = (ids.clone(), core::mem::replace(of, conflicts.clone()));
         drop(index);
-        let starts = [start_of(&author), ANYONE];
+        let starts = match sought {
+            Sought::Naming(author) => [Some(start_of(&author)), Some(ANYONE)],
+            Sought::Borrowing => [Some(BORROWERS), None],
+        };
         let next = move |from: ConflictId, skip: bool| {
-            let each = starts.iter().filter_map(|&start| {
+            let each = starts.iter().flatten().filter_map(|&start| {
                 let mut own = ids.range((start, from)..).map(|(key, ())| key).take_while(|it| it.0 == start);
                 own.find(|it| !skip || it.1 != from).map(|it| it.1)
             });

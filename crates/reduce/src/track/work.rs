@@ -153,6 +153,9 @@ impl<'a> Work<'a> {
             self.track.weavers += u32::from(record.shape.weaves);
             self.track.records.push(record);
             self.consider_deepest(own)?;
+            if kind == TrackKind::Content {
+                self.thread(own)?;
+            }
             if let Some(claim) = claim {
                 self.mark(own, claim, 1)?;
             }

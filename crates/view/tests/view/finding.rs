@@ -4,10 +4,11 @@ use ogv_core::api::ConflictFilter;
 use ogv_view::Listing;
 
 use super::*;
+use crate::crowded::metric;
 use crate::scene::Scene;
 
 /// Two edits of a file's first line, of which one is held.
-fn contest(scene: &mut Scene, file: FileId) {
+pub fn contest(scene: &mut Scene, file: FileId) {
     let (view, signer) = (scene.read(file), world::signer(&scene.world.genesis));
     let rivals = ["one\n", "other\n"].map(|text| {
         let mut draft = Draft::new();
@@ -81,4 +82,37 @@ fn cost_of_finding(others: usize) -> f64 {
 #[test]
 fn a_conflict_that_came_and_went_unseen_is_found_without_a_look_at_what_has_changed_since() {
     assert_eq!(cost_of_finding(40), cost_of_finding(2));
+}
+
+/// A restart loses what narrows a search. A list of a directory makes one for each held change there.
+#[tokio::test]
+async fn searches_at_a_cut_from_before_a_restart_look_at_each_file_once() {
+    for count in [40, 400] {
+        let mut scene = Scene::new();
+        let files = Vec::from_iter((0..count).map(|it| scene.create(&format!("{it}"))));
+        files[..3].iter().for_each(|&file| contest(&mut scene, file));
+        let then = scene.view.now().unwrap().token;
+        files[3..].iter().for_each(|&file| contest(&mut scene, file));
+        let ids = Vec::from_iter(files.iter().map(|&file| decide(&mut scene, file)));
+        let disk = MemoryDisk::new(0);
+        let view = crate::busy::open(&disk, &scene.world);
+        feed(&view, &scene.world, scene.world.packs.len());
+        view.materialise(ALL).unwrap();
+        view.commit().await.unwrap();
+        let view = crate::busy::open(&disk.after_power_loss(), &scene.world);
+        let find = |number: usize| {
+            let ids = Some(ids[number]..=ids[number]);
+            let filter = ConflictFilter { ids, pending_before: u64::MAX, ..Default::default() };
+            let (shards, after, last) = (ShardSet::ALL, None, None);
+            let listing = Listing { filter, shards, after, last, limit: 2, is_exact: true, is_live: false };
+            let before = metric(&view, "view_conflict_looks_total");
+            let found = view.conflicts(&listing, &view.at(&then).unwrap()).unwrap().items;
+            (found.first().map(|it| it.files[0].file), metric(&view, "view_conflict_looks_total") - before)
+        };
+        assert_eq!(find(3), (None, count as f64));
+        assert_eq!(
+            [0, 1, 2, 4].map(find),
+            [(Some(files[0]), 1.0), (Some(files[1]), 1.0), (Some(files[2]), 1.0), (None, 0.0)]
+        );
+    }
 }

@@ -13,6 +13,8 @@ use crate::track::record::{CREATE, Line, Record, Ref};
 use crate::track::threads::{WIDE, follow, thread_of_credited, thread_of_own};
 use crate::{Map, Set};
 
+const CHECKED_EDITS: usize = if cfg!(debug_assertions) { 256 } else { 0 };
+
 impl Reader<'_> {
     /// `asked`, and each edit since that has put in or taken out one of their lines or a neighbour of those, or that
     /// was held and meant to.
@@ -35,10 +37,10 @@ impl Reader<'_> {
         }
         let Some(&first) = asked.first() else { return Ok(found) };
         let threaded = self.on_threads_of(&lines, first)?;
-        for edit in first + 1..self.track.records.count() {
-            // CHECK
-            assert!(threaded.contains(&edit) || self.met_by(edit, first, &lines)?.is_empty()); // CHECK
-        } // CHECK
+        // This holds the threads to their definition in every story of the tests.
+        for edit in (first + 1..self.track.records.count()).take(CHECKED_EDITS) {
+            assert!(threaded.contains(&edit) || self.met_by(edit, first, &lines)?.is_empty());
+        }
         for edit in threaded {
             for line in self.met_by(edit, first, &lines)? {
                 found.insert(edit);
@@ -49,7 +51,7 @@ impl Reader<'_> {
     }
 
     /// Some edits after `first`, among which are all that have [met](Self::met_by) any of these lines.
-    pub(crate) fn on_threads_of(&mut self, lines: &Set<LineId>, first: Ref) -> Result<BTreeSet<Ref>> {
+    fn on_threads_of(&mut self, lines: &Set<LineId>, first: Ref) -> Result<BTreeSet<Ref>> {
         let (mut threads, mut writers, mut found) = (BTreeSet::from([WIDE]), Map::default(), BTreeSet::new());
         for &(writer, number) in lines {
             let own = match writers.entry(writer) {
@@ -64,7 +66,7 @@ impl Reader<'_> {
     }
 
     /// Those of `lines` that an edit changes or has beside it, unless it is plain.
-    pub(crate) fn met_by(&mut self, edit: Ref, first: Ref, lines: &Set<LineId>) -> Result<Vec<Line>> {
+    fn met_by(&mut self, edit: Ref, first: Ref, lines: &Set<LineId>) -> Result<Vec<Line>> {
         let (record, mut met) = (self.record(edit)?, Vec::new());
         if is_plain(edit, &record) {
             return Ok(met);

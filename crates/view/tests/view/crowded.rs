@@ -46,7 +46,7 @@ fn a_late_pack_costs_only_the_conflicts_that_it_has_won() {
         let without = scene.view.now().unwrap().token;
         contest(&mut scene, file);
         let first = scene.world.packs.last().unwrap().position;
-        let won = scene.view.won_by(file, first, &without, &scene.view.now().unwrap()).unwrap();
+        let won = scene.view.won_by(file, &[(first, without)], &scene.view.now().unwrap()).unwrap();
         assert_eq!((won.conflicts.len(), won.open_conflicts), (1, count as u32 + 1));
     }
 }
@@ -64,7 +64,7 @@ fn those_are_all_in_which_one_of_its_edits_stands() {
                 for late in count - 12..count {
                     let (first, without) =
                         (world.packs[late].position, token_of(world.packs[..late].iter().collect()).0);
-                    let won = view.won_by(all.file, first, &without, &now).unwrap();
+                    let won = view.won_by(all.file, &[(first, without.into())], &now).unwrap();
                     let is_late = |each: &Contender| {
                         let pack = all.source(each.source).receipt.position;
                         each.in_tree && pack.stream == first.stream && pack.number >= first.number

@@ -37,7 +37,9 @@ async def leave_open(cluster: Cluster, count: int) -> None:
         file = await repo.read(HOT)
         places = range(first // AT_ONCE % 2, 3 * min(AT_ONCE, count - first), 3)
         for side in range(2):
-            edits = (file.splice(at, at + 1, f"absent {first} {at} {side} = compute(value);\n") for at in places)
+            edits = (
+                file.splice(at, at + 1, f"absent {first} {at} {side} = compute(value);\n") for at in places
+            )
             await asyncio.gather(*(repo.land(edit, message="Contest") for edit in edits))
 
 
@@ -71,7 +73,9 @@ def follow(cluster: Cluster, load: subprocess.Popen[bytes], options: argparse.Na
         # A node that does not answer makes the next stretch longer.
         if not all(node["metrics"] for node in after):
             continue
-        print(json.dumps({"second": round(ended - start)} | stretch(before, after, ended - began)), flush=True)
+        print(
+            json.dumps({"second": round(ended - start)} | stretch(before, after, ended - began)), flush=True
+        )
         began, before = ended, after
 
 
@@ -91,9 +95,9 @@ def main() -> None:
         bench = ["bench", *options.load, "--seconds", str(options.seconds)]
         cluster.run(*bench, "--setup-only")
         asyncio.run(leave_open(cluster, options.open))
-        with subprocess.Popen([cluster.ogv, *bench, "--json"], env=cluster.env) as load:
-            with cluster.profiled(options.profile):
-                follow(cluster, load, options)
+        command: list[str | Path] = [cluster.ogv, *bench, "--json"]
+        with subprocess.Popen(command, env=cluster.env) as load, cluster.profiled(options.profile):
+            follow(cluster, load, options)
     sys.exit(load.returncode)
 
 

@@ -18,7 +18,9 @@ import time
 import urllib.request
 from collections import Counter
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import asdict, dataclass, field
+from http.client import HTTPException
 from pathlib import Path
 from typing import Any
 
@@ -165,17 +167,35 @@ def freeze(host: Host, options: Options) -> None:
         send(host, options, signal.SIGCONT)
 
 
-def counters(host: Host) -> Counter[str]:
-    """The totals of the host's nodes. That of one kind of call is named as in `call_seconds_count:save`."""
-    totals: Counter[str] = Counter()
+def metrics(host: Host, node: str) -> dict[str, float]:
+    """All but the buckets of histograms. Labels follow the name, as in `calls_total:save:put_off`."""
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    for port in host.nodes.values():
-        page = opener.open(f"http://{host.address}:{port + 1}/metrics", timeout=30).read().decode()
-        for name, kind, value in re.findall(
-            r'^ogv_(\w+_total|\w+_count)(?:\{kind="(\w+)"\})? (\S+)$', page, re.MULTILINE
-        ):
-            totals.update({f"{name}:{kind}" if kind else name: float(value)})
+    page = opener.open(f"http://{host.address}:{host.nodes[node] + 1}/metrics", timeout=30).read().decode()
+    return {
+        ":".join([name, *re.findall(r'"(.*?)"', labels)]): float(value)
+        for name, labels, value in re.findall(r"^ogv_(\w+)(\{.*\})? (\S+)$", page, re.MULTILINE)
+        if not name.endswith("_bucket")
+    }
+
+
+def counters(host: Host) -> Counter[str]:
+    """The totals of the host's nodes."""
+    totals: Counter[str] = Counter()
+    for node in host.nodes:
+        totals.update(
+            {name: it for name, it in metrics(host, node).items() if re.search(r"_(total|count)\b", name)}
+        )
     return totals
+
+
+def record(host: Host, options: Options) -> None:
+    """Append each node's metrics to a file, for minutes.py, until this is ended"""
+    while True:
+        time.sleep(options.every - time.time() % options.every)
+        for node in host.nodes:
+            # A node that is down leaves a gap.
+            with suppress(OSError, HTTPException), (options.out / f"{node}.metrics").open("a") as file:
+                print(json.dumps(metrics(host, node) | {"at": time.time()}), file=file)
 
 
 def profile(host: Host, options: Options) -> None:
@@ -184,9 +204,9 @@ def profile(host: Host, options: Options) -> None:
     stem, samples = options.out / f"{options.name}@{host.address}", options.data / "perf.data"
     began, before = time.time(), counters(host)
     pids = ",".join(map(str, running(host, options).values()))
-    record = ["record", "-q", "--event=cpu-clock", "--freq=499", f"--pid={pids}", f"--output={samples}"]
+    sample = ["record", "-q", "--event=cpu-clock", "--freq=499", f"--pid={pids}", f"--output={samples}"]
     perf = shutil.which(options.perf) and subprocess.Popen(
-        [options.perf, *record, "sleep", str(options.seconds)]
+        [options.perf, *sample, "sleep", str(options.seconds)]
     )
     sleep_until(began + options.seconds)
     after, seconds = counters(host), time.time() - began
@@ -309,6 +329,7 @@ OPTIONS: dict[str, dict[str, Any]] = {
     "--name": {"required": True, "help": "of the load, for its files"},
     "--start-at": {"type": int, "required": True, "help": "in seconds since 1970"},
     "--seconds": {"type": float, "required": True},
+    "--every": {"type": float, "default": 60, "help": "seconds"},
     "--perf": {"default": "perf"},
     "--at": {"help": "what `token` printed"},
 }
@@ -319,6 +340,7 @@ ANYWHERE: dict[str, tuple[Callable[[Options], None], str]] = {
 Step = tuple[Callable[[Host, Options], None], str]
 WITH_NODES: dict[str, Step] = {
     "start": (start, "--out --new-disks --packs --listen"),
+    "record": (record, "--out --every"),
     "profile": (profile, "--out --name --start-at --seconds --perf"),
     "freeze": (freeze, "--start-at --seconds"),
     "stop": (stop, "--start-at"),

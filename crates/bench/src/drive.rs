@@ -7,7 +7,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ogv_core::{Code, Error};
+use futures::FutureExt;
+use ogv_core::Result;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -15,6 +16,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::agent::Agent;
+use crate::failure::Failure;
 use crate::load::Shape;
 use crate::record::{Count, Timing};
 use crate::run::{Outcome, Run};
@@ -84,8 +86,8 @@ pub async fn drive(run: &Arc<Run>) {
     if run.is_first() {
         let run = run.clone();
         tasks.spawn(async move {
-            let inspected = timeout_at(run.end + TO_LAND, inspect::inspect(&run)).await;
-            run.note("asking about the whole repository", inspected.map_err(|_| too_late()));
+            let inspected = in_time(&run, inspect::inspect(&run).map(Ok)).await;
+            run.note("asking about the whole repository", inspected);
         });
     }
     if let Some(work) = load.beside.filter(|_| run.is_first()) {
@@ -197,29 +199,23 @@ async fn operate(run: &Arc<Run>, who: usize, due: Instant, pair: bool, rng: &mut
                 () => land::ordinary(run, who, due, rng).await,
             }
         });
-        match timeout_at(run.end + TO_LAND, work).await {
-            Ok(Ok(done)) => Outcome::Landed(done),
-            Ok(Err(error)) => Outcome::Failed(error),
-            Err(_) => Outcome::Failed(too_late()),
-        }
+        in_time(run, work).await.map_or_else(Outcome::Failed, Outcome::Landed)
     };
     for outcome in std::iter::repeat_n(outcome, 1 + usize::from(pair)) {
         run.finish(agent.region, is_hot, due, outcome);
     }
     if let Some(landed) = appended {
-        let waited = timeout_at(run.end + TO_LAND, Box::pin(held::await_append(run, who, &landed))).await;
-        run.note("an append", waited.unwrap_or_else(|_| Err(too_late())));
+        run.note("an append", in_time(run, Box::pin(held::await_append(run, who, &landed))).await);
         run.time(Timing::Appended, due.elapsed());
     }
 }
 
 async fn check_out(run: Arc<Run>, schedule: Arrivals) {
     while let Some(Arrival { due, mut rng, .. }) = next(&run, &schedule).await {
-        let taken = timeout_at(run.end + TO_LAND, checkout::checkout(&run, run.start + due, &mut rng)).await;
-        run.note("a checkout", taken.unwrap_or_else(|_| Err(too_late())));
+        run.note("a checkout", in_time(&run, checkout::checkout(&run, run.start + due, &mut rng)).await);
     }
 }
 
-fn too_late() -> Error {
-    Error::new(Code::NotConfirmed, format!("not done {} s after the load ended", TO_LAND.as_secs()))
+async fn in_time<T>(run: &Run, work: impl Future<Output = Result<T>>) -> Result<T, Failure> {
+    Ok(timeout_at(run.end + TO_LAND, work).await.map_err(|_| Failure::Unfinished)??)
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
 use ogv_client::{Client, Landed};
-use ogv_core::{Error, FileView, OpId};
+use ogv_core::{FileView, OpId};
 use parking_lot::{MappedMutexGuard, Mutex};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -16,6 +16,7 @@ use crate::agent::Agent;
 use crate::arbiters::Arbiters;
 use crate::check::Verdict;
 use crate::checkout::Cuts;
+use crate::failure::Failure;
 use crate::files::Files;
 use crate::held::Desk;
 use crate::load::Load;
@@ -155,10 +156,12 @@ impl Run {
     }
 
     /// Counts a failure of anything but an operation of the schedule.
-    pub fn note<T>(&self, doing: &str, outcome: Result<T, Error>) -> Option<T> {
-        outcome
-            .map_err(|error| self.slice().note_error(Count::OtherFailed, 1, format!("{doing}: {error}")))
-            .ok()
+    pub fn note<T>(&self, doing: &str, outcome: Result<T, impl Into<Failure>>) -> Option<T> {
+        let count = |failure: Failure| {
+            let cause = format!("{doing}: {}", failure.cause());
+            self.slice().note_failure(Count::OtherFailed, cause, format!("{doing}: {failure}"));
+        };
+        outcome.map_err(Into::into).map_err(count).ok()
     }
 
     /// Records an operation of the schedule. One that did not land counts with the time that it had taken.
@@ -171,7 +174,9 @@ impl Run {
                 slice.add(Count::HotLanded, hot.into());
                 slice.regions.entry(region).or_default().from_submit.record(now - submitted);
             }
-            Outcome::Failed(error) => slice.note_error(Count::Failed, 1, error.message),
+            Outcome::Failed(failure) => {
+                slice.note_failure(Count::Failed, failure.cause(), failure.to_string())
+            }
             Outcome::Missed => slice.add(Count::Missed, 1),
         }
         let times = slice.regions.entry(region).or_default();
@@ -220,6 +225,6 @@ pub struct Done {
 #[derive(Clone)]
 pub enum Outcome {
     Landed(Done),
-    Failed(Error),
+    Failed(Failure),
     Missed,
 }

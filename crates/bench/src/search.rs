@@ -9,9 +9,9 @@ const LOWEST_RATE: f64 = 50.0;
 const STEP_SECONDS: u32 = 2;
 /// The search ends when a rate that failed is within this factor of one that held.
 const PRECISION: f64 = 1.2;
-/// Over 1% of operations change several files, and those take about so many round trips however light the load is.
+/// A change to one file takes one round trip. Over 1% change several, and take about so many however light the load is.
 const ROUND_TRIPS: f64 = 3.0;
-/// How far the 99th percentile may lie beyond that.
+/// How far a 99th percentile may lie beyond those.
 const HEADROOM_MS: f64 = 100.0;
 
 impl Bench {
@@ -28,7 +28,7 @@ impl Bench {
             floor_ms =
                 floor_ms.min(whole.regions.iter().map(|each| each.from_submit.p50_ms).fold(0.0, f64::max));
             let held = whole.failed + whole.missed + whole.wrong == 0
-                && is_prompt(whole.p99_ms, floor_ms)
+                && is_prompt(whole.one_file_p99_ms, whole.p99_ms, floor_ms)
                 && summary.drain_ms.is_some();
             let step = Step { rate, landed_per_s: whole.landed_per_s, p99_ms: whole.p99_ms, held };
             (self.watcher)(Event::Tried(&step));
@@ -57,12 +57,13 @@ impl Bench {
 }
 
 /// `round_trip_ms` is the slowest region's median from submitting to landed, at the lightest load.
-fn is_prompt(p99_ms: f64, round_trip_ms: f64) -> bool {
-    p99_ms <= ROUND_TRIPS * round_trip_ms + HEADROOM_MS
+fn is_prompt(one_file_p99_ms: f64, p99_ms: f64, round_trip_ms: f64) -> bool {
+    one_file_p99_ms <= round_trip_ms + HEADROOM_MS && p99_ms <= ROUND_TRIPS * round_trip_ms + HEADROOM_MS
 }
 
 #[test]
 fn a_calm_cluster_is_prompt_however_far_apart_its_regions_are_and_a_queue_is_not() {
-    assert!(is_prompt(20.0, 3.0) && is_prompt(260.0, 105.0) && is_prompt(780.0, 305.0));
-    assert!(!is_prompt(150.0, 3.0) && !is_prompt(500.0, 105.0));
+    assert!(is_prompt(10.0, 20.0, 3.0) && is_prompt(130.0, 260.0, 105.0) && is_prompt(340.0, 780.0, 305.0));
+    assert!(!is_prompt(10.0, 150.0, 3.0) && !is_prompt(130.0, 500.0, 105.0));
+    assert!(!is_prompt(210.0, 260.0, 105.0), "changes to one file queue");
 }

@@ -108,8 +108,14 @@ pub struct Figures {
     pub half_applied: u64,
     pub displaced_late: u64,
     pub wrong: u64,
+    /// Begun and not landed.
     pub failed: u64,
+    /// Those by their error's code, or as `unfinished` if the run ended first.
+    pub failed_by: BTreeMap<String, u64>,
+    /// Never begun.
     pub missed: u64,
+    /// The failures of all other work, by what it was and the same causes.
+    pub other_failed_by: BTreeMap<String, u64>,
     pub regions: Vec<Region>,
     pub times: BTreeMap<Timing, Percentiles>,
     pub counts: BTreeMap<Count, u64>,
@@ -339,6 +345,7 @@ impl Figures {
         });
         let regions: Vec<Region> = regions.collect();
         let stalls = regions.iter().map(|region| region.from_due.max_ms - region.from_due.p50_ms);
+        let failures = |what| sum.failures.get(&what).cloned().unwrap_or_default();
         Figures {
             landed_per_s: landed_per_s(sum, seconds),
             p50_ms,
@@ -358,7 +365,9 @@ impl Figures {
             displaced_late: sum.count(Count::DisplacedLate),
             wrong: sum.count(Count::Wrong),
             failed: sum.count(Count::Failed),
+            failed_by: failures(Count::Failed),
             missed: sum.count(Count::Missed),
+            other_failed_by: failures(Count::OtherFailed),
             regions,
             times,
             counts: sum.counts.clone(),
@@ -385,9 +394,26 @@ impl Moment {
 
 #[cfg(test)]
 mod tests {
+    use ogv_core::{Code, Error};
+
     use super::*;
+    use crate::failure::Failure;
     use crate::load::Options;
     use crate::record::{Header, RECORD_FORMAT};
+
+    #[test]
+    fn failures_are_told_apart_by_their_errors_and_from_what_was_unfinished_or_never_begun() {
+        let (mut sum, refused) = (Slice::default(), Failure::from(Error::new(Code::Overloaded, "no room")));
+        for failure in [refused.clone(), Failure::Unfinished, refused] {
+            let mut slice = Slice::default();
+            slice.note_failure(Count::Failed, failure.cause(), failure.to_string());
+            slice.add(Count::Missed, 10);
+            sum.merge(&serde_json::from_value(serde_json::json!(slice)).unwrap());
+        }
+        let Figures { failed, failed_by, missed, other_failed_by, .. } = Figures::of(&sum, 1, &[], &[]);
+        assert_eq!((failed, missed, other_failed_by.len()), (3, 30, 0));
+        assert_eq!(failed_by, [("overloaded".into(), 2), ("unfinished".into(), 1)].into());
+    }
 
     #[test]
     fn a_window_has_its_own_rate_and_times_beyond_each_regions_round_trip() {

@@ -17,6 +17,9 @@ pub const ROOT: &str = "bench";
 pub const HOT_ROOT: &str = "bench-hot";
 /// A checkout takes one project.
 pub const PROJECT_FILES: u32 = 500;
+/// The import creates so many files in each change, and those share a node. So a change to several files of a project
+/// meets about three nodes of eight, as in real histories. See `journal/locality.md`.
+pub const BORN_TOGETHER: u32 = 100;
 pub const HOT_LINES: u32 = 3000;
 
 /// The files that many clients change.

@@ -132,6 +132,8 @@ fn show(summary: &Summary, out: &mut Out) -> Result<()> {
         None => writeln!(out, "{} still are", summary.open_conflicts)?,
     }
     let (half, several) = (whole.half_applied, count(Count::SeveralFiles));
+    let nodes = count(Count::SeveralFilesNodes) as f64 / several.max(1) as f64;
+    writeln!(out, "A change to several files met {nodes:.1} nodes of its region")?;
     write!(out, "{half} of {several} changes to several files were seen half applied; ")?;
     writeln!(out, "{} edits were displaced, {} of them late", count(Count::Displaced), whole.displaced_late)?;
     if let Some(servers) = &summary.servers {
@@ -149,6 +151,13 @@ fn show(summary: &Summary, out: &mut Out) -> Result<()> {
         out,
         "{wrong} wrong answers; {failed} operations failed, {missed} were never begun; {other} other calls failed"
     )?;
+    let of_operations =
+        whole.failed_by.iter().map(|(cause, count)| (format!("an operation: {cause}"), count));
+    for (cause, count) in
+        of_operations.chain(whole.other_failed_by.iter().map(|(cause, count)| (cause.clone(), count)))
+    {
+        writeln!(out, "{count:10}  {}", Safe::new(&cause))?;
+    }
     for message in summary.wrong_examples.iter().chain(&summary.error_examples) {
         writeln!(out, "  {}", Safe::new(message))?;
     }

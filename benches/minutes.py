@@ -18,6 +18,8 @@ COLUMNS = {
     "saved/s": ("acknowledged_total", 1),
     "cores": (CPU, 1),
     "patches/s": ("view_reduced_patches_total", 1),
+    "rebuilt/s": ("view_rebuilt_links_total", 1),
+    "replayed/s": ("view_replayed_links_total", 1),
     "put off/s": ("overloads_total", 1),
     "open": ("view_open_conflicts", 1),
     "tracks": ("view_cached_tracks", 1),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use axum::Json;
-use ogv_client::{Happened, Landed, Watching};
+use ogv_client::{Bookmark, Happened, Landed, Watching};
 use ogv_core::ConflictId;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -149,19 +149,19 @@ pub async fn watch(
     Params(scope): Params<Scope>,
     Params(whose): Params<Whose>,
 ) -> Answer<Update> {
-    let since = client.at_own_tree_of(&since).await?.token();
-    client.observe(&since)?;
+    let since = Bookmark::named(&since, client.at_own_tree_of(&since).await?.token())?;
+    client.observe(&since.cut)?;
     let ((now, mut within), author) =
-        (scope.find_since(&client, &since).await?, whose.author(&client).await?);
+        (scope.find_since(&client, &since.cut).await?, whose.author(&client).await?);
     let watching = |within: &Within| Watching { scope: within.path.clone(), author };
     let mut update = match wait {
         true => client.news_within(since.clone(), &watching(&within), WAIT).await?,
         false => now.update_since(since.clone(), &watching(&within)).await?,
     };
-    let now = client.at(update.token.clone());
+    let now = client.at(update.bookmark.cut.clone());
     // The file may have moved meanwhile.
     if wait && within.file.is_some() {
-        within = scope.find_since(&now, &since).await?.1;
+        within = scope.find_since(&now, &since.cut).await?.1;
         update = now.update_since(since, &watching(&within)).await?;
     }
     let conflicts = conflicts_within(&now, &within, &update.opened).await?;
@@ -181,6 +181,6 @@ pub async fn watch(
         conflict: it.conflict.map(|id| id.to_string()),
         by: it.by.as_ref().map(Credit::from),
     });
-    let (notices, token) = (notices.collect(), update.token.to_string());
+    let (notices, token) = (notices.collect(), update.bookmark.to_string());
     Ok(Json(Update { changes: changes.collect(), conflicts, notices, token }))
 }

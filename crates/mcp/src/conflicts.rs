@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ogv_client::reader::Reader;
 use ogv_client::report::Conflict;
-use ogv_client::{Client, Listing, Taken, Update, WatchedBranches, Watching};
+use ogv_client::{Bookmark, Client, Listing, Taken, Update, WatchedBranches, Watching};
 use ogv_core::{Result, fail};
 
 use crate::Agent;
@@ -79,8 +79,8 @@ impl Agent {
         )?;
         client.latest().await?;
         let since = match &asked.after {
-            Some(token) => client.at_own_tree_of(token).await?.token(),
-            None => self.memory().await.heard.get_or_insert_with(|| client.token()).clone(),
+            Some(token) => Bookmark::named(token, client.at_own_tree_of(token).await?.token())?,
+            None => self.memory().await.heard.get_or_insert_with(|| client.token().into()).clone(),
         };
         if let mut memory = self.memory().await
             && memory.heard.as_ref() == Some(&since)
@@ -94,7 +94,7 @@ impl Agent {
             None => client.news_within(since.clone(), &watching, wait).await?,
             Some(branches) => client.all_news_within(since.clone(), &watching, branches, wait).await?,
         };
-        let update = Update { since, ..update };
+        let update = Update { since: since.cut, ..update };
         let mut setbacks = client.setbacks_in(&update).await?;
         setbacks.retain(|it| it.how != Taken::Removed);
         if update.is_empty() && setbacks.is_empty() {
@@ -112,13 +112,13 @@ impl Agent {
         });
         let rows = rows.chain(update.branches.iter().map(|event| format!("branch {}", one_line(event))));
         let (rows, mut memory) = (Vec::from_iter(rows), self.memory().await);
-        (memory.heard, memory.untold) = (Some(update.token.clone()), rows);
-        Ok(page_of_news(&mut memory.untold, &update.token))
+        (memory.heard, memory.untold) = (Some(update.bookmark.clone()), rows);
+        Ok(page_of_news(&mut memory.untold, &update.bookmark))
     }
 }
 
 /// Takes as much of the `news` up to `token` as fits.
-fn page_of_news(news: &mut Vec<String>, token: &ogv_core::Token) -> String {
+fn page_of_news(news: &mut Vec<String>, token: &Bookmark) -> String {
     let (text, shown) = page::nth(news, 1);
     news.drain(shown);
     let more =

@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use ogv_client::reader::Reader;
 use ogv_client::{Client, Home, MAIN, Options};
-use ogv_core::{Code, Error, Result, SecretKey, Token};
+use ogv_core::{Code, Error, Result, SecretKey};
 use rmcp::ServiceExt;
 use rmcp::model::RequestId;
 use rmcp::transport::async_rw::AsyncRwTransport;
@@ -55,7 +55,7 @@ pub struct Config {
 struct Memory {
     reader: Reader,
     /// The cut up to which it has had the news of its edits.
-    heard: Option<Token>,
+    heard: Option<ogv_client::Bookmark>,
     /// The news up to there for which no answer has had room yet.
     untold: Vec<String>,
     /// The last call of `switch`, and whether the model has yet to hear where that took it.
@@ -114,7 +114,7 @@ impl Agent {
 
     /// What it has read elsewhere is no ground for a change there.
     fn go_to(&self, there: Client, memory: &mut Memory) {
-        memory.heard.get_or_insert_with(|| there.first_token().unwrap_or(there.token()));
+        memory.heard.get_or_insert_with(|| there.first_token().unwrap_or(there.token()).into());
         *self.place.lock() = Some(there);
         memory.searches = Default::default();
         memory.reader.leave();

@@ -92,8 +92,8 @@ impl Agent {
 
         if memory.heard.is_none() {
             memory.heard = Some(match client.first_token() {
-                Some(_) => client.token(),
-                None => unless_cancelled(call, client.latest()).await?,
+                Some(_) => client.token().into(),
+                None => unless_cancelled(call, client.latest()).await?.into(),
             });
         }
         let client = self.signing(client, memory, model);

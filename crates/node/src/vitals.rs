@@ -81,9 +81,6 @@ vitals!(
     watch_gaps,
     watch_gaps_left,
     recalls_before_start,
-    recalls_forgotten,
-    recalls_unsure,
-    recalls_too_many,
     rebuilds
 );
 

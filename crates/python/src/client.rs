@@ -9,8 +9,8 @@ use bytes::Bytes;
 use futures::TryFutureExt;
 use futures::{StreamExt, TryStreamExt};
 use ogv_client::{
-    Choice, Difference, Grain, Home, Listing, Options, Plan, Search, Undo, WatchedBranches, Watching,
-    read_key,
+    Bookmark, Choice, Difference, Grain, Home, Listing, Options, Plan, Search, Undo, WatchedBranches,
+    Watching, read_key,
 };
 use ogv_core::api::{BranchFilter, Content, Searching};
 use ogv_core::{Code, Entry, Grant, Kind, Limits, Result, Wanted, fail};
@@ -32,6 +32,19 @@ type Labels = BTreeMap<String, String>;
 enum Merged {
     One(Text),
     Several(BTreeMap<Place, Text>),
+}
+
+/// The bookmark of a watch's last update, which may have work under way that its text lacks.
+#[pyclass(frozen, module = "ogv._native")]
+#[derive(Default)]
+pub struct LastBookmark(Arc<parking_lot::Mutex<Bookmark>>);
+
+#[pymethods]
+impl LastBookmark {
+    #[new]
+    fn new() -> Self {
+        Self::default()
+    }
 }
 
 #[pyclass(frozen, module = "ogv._native")]
@@ -688,28 +701,34 @@ impl Client {
         )
     }
 
-    /// It keeps no state, so a cancelled call loses no update.
+    /// It goes by `since`, so a cancelled call loses no update.
     fn next_update(
         &self,
         py: Python<'_>,
         path: Option<Place>,
         mine: bool,
         branches: (Option<String>, bool, Option<String>),
-        since: String,
+        since: (String, PyRef<'_, LastBookmark>),
         timeout: f64,
     ) -> PyResult<Job> {
+        let (since, last) = (since.0, since.1.0.clone());
         let watching =
             Watching { scope: Place::scope(path), author: mine.then_some(self.client.signer().author) };
         let ((branch, branches, prefix), timeout, held) = (branches, seconds(timeout)?, self.held(py)?);
         let work = async move |client: ogv_client::Client| {
-            let since = client.at_own_tree_of(&since).await?.token();
+            let since = Bookmark::named(&since, client.at_own_tree_of(&since).await?.token())?;
+            let since =
+                Some(std::mem::take(&mut *last.lock())).filter(|last| *last == since).unwrap_or(since);
             match WatchedBranches::asked(branch.as_deref(), branches, prefix.as_deref(), watching.author)? {
-                None => client.update_within(since, &watching, timeout).await,
+                None => {
+                    let update = client.update_within(since, &watching, timeout).await?;
+                    Ok(update.inspect(|it| last.lock().clone_from(&it.bookmark)))
+                }
                 Some(_) if !watching.scope.0.is_empty() => {
                     ogv_core::fail!(Invalid, "a watch of branches takes no path"; "leave it out")
                 }
                 Some(watched) => {
-                    let update = client.branch_news_within(since, &watched, timeout).await?;
+                    let update = client.branch_news_within(since.cut, &watched, timeout).await?;
                     Ok(Some(update).filter(|update| !update.is_empty()))
                 }
             }

@@ -14,7 +14,7 @@ mod writes;
 #[pyo3::pymodule]
 mod _native {
     #[pymodule_export]
-    use crate::client::{Client, connect};
+    use crate::client::{Client, LastBookmark, connect};
     #[pymodule_export]
     use crate::file::{Edit, File, create, move_directory};
     #[pymodule_export]

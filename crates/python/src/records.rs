@@ -169,5 +169,5 @@ pub fn update(py: Python<'_>, client: &Py<Client>, update: Update) -> Made {
         let (state, op) = (it.state.map(|state| state.to_string()), it.op.map(|op| op.to_string()));
         record!(py, BranchEvent, it.name, word(json!(it.event)), state, it.author, op, it.test)
     })?;
-    record!(py, Update, update.token.to_string(), changed, conflicted, opened, notices, branches)
+    record!(py, Update, update.bookmark.to_string(), changed, conflicted, opened, notices, branches)
 }

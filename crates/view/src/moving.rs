@@ -15,6 +15,10 @@ use crate::timeline::Tick;
 /// One step of clearing up removes at most so many operations from their index.
 const OPERATIONS_PER_STEP: usize = 2048;
 
+/// A view makes the notices of so many milliseconds before it gains a shard. A watcher who is connected has heard of all
+/// before that, so it needs no replay even if the shard has moved in every region at once.
+const NOTICES_BEFORE_GAIN: u64 = 15_000;
+
 fn count(cut: &Cut) -> Tick {
     cut.iter().map(|last| last.number).sum()
 }
@@ -64,12 +68,14 @@ impl View {
         let unsure = self.files.select(shards, may_conflict);
         self.operations.forget_recent();
         self.sets.forget_spells(tick);
-        self.conflicts.notices.lock().miss(shards.iter(), &self.timeline.now());
+        let begun = self.timeline.before_last(NOTICES_BEFORE_GAIN).unwrap_or_else(|_| self.timeline.now());
+        self.conflicts.notices.lock().miss(shards, &begun);
+        self.conflicts.stored.begin(shards, begun.lower);
         let (mut table, mut index) = (self.files.write(), self.conflicts.index.lock());
         table.forget_recent(tick);
-        unsure
-            .into_iter()
-            .for_each(|ix| index.restore(ix, Stir { has_content: edited.contains(&ix), is_renamed: true }));
+        unsure.into_iter().for_each(|ix| {
+            index.restore(ix, Stir { has_content: edited.contains(&ix), is_renamed: true }, begun.lower)
+        });
         drop((table, index));
         self.shards.serve(self.shards().union(&shards));
         self.shards.moves().gain = None;

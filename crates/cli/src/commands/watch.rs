@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use ogv_client::report::Credit;
-use ogv_client::{Happened, Notice, Update, WatchedBranches, Watching};
+use ogv_client::{Bookmark, Happened, Notice, Update, WatchedBranches, Watching};
 use serde_json::json;
 
 use crate::context::Context;
@@ -54,9 +54,9 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         cx.require_main("watch").map_err(|it| it.with_hint(hint))?;
     }
     let mut since = if let Some(after) = &args.after {
-        crate::options::at_cut(&client, after).await?.token()
+        Bookmark::named(after, crate::options::at_cut(&client, after).await?.token())?
     } else {
-        client.token()
+        client.token().into()
     };
     hint(format!("watching from {since}"));
     let watching = Watching { scope, author };
@@ -64,7 +64,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     for _ in 0..args.limit.unwrap_or(usize::MAX) {
         let left = timeout.saturating_sub(began.elapsed());
         let update = match &branches {
-            Some(branches) => client.branch_news_within(since, branches, left).await?,
+            Some(branches) => client.branch_news_within(since.cut, branches, left).await?,
             None => client.news_within(since, &watching, left).await?,
         };
         if update.is_empty() {
@@ -72,7 +72,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         }
         write(&mut out, &update, cx.json)?;
         out.flush()?;
-        since = update.token;
+        since = update.bookmark;
         if left.is_zero() {
             break;
         }
@@ -104,7 +104,7 @@ fn write(out: &mut Out, update: &Update, as_json: bool) -> Result<()> {
         });
         return out.json(&json!({
             "changes": Vec::from_iter(changes), "conflicts": Vec::from_iter(conflicts),
-            "notices": Vec::from_iter(notices), "branches": update.branches, "token": update.token.to_string(),
+            "notices": Vec::from_iter(notices), "branches": update.branches, "token": update.bookmark.to_string(),
         }));
     }
     let palette = out.palette;

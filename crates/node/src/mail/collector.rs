@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::cluster::{Ask, Collecting, PeerCall, Peers};
 use crate::mail::Mailbox;
+use crate::mail::mailbox::Supply;
 use crate::mail::source::{BEAT, Batch, hand_over};
 use crate::views::{LiveView, Views};
 
@@ -28,7 +29,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const SPACING: Duration = Duration::from_millis(100);
 const PROBE: Duration = Duration::from_secs(1);
 /// While others stand in for a node, it must pass so many probes. By then they have passed a mark beyond the notices that it
-/// made in catching up, for each of which a watcher would otherwise have it work out what has happened.
+/// made in catching up, of which a watcher would otherwise have to ask whether they are news.
 const PROBATION: u32 = 6;
 /// A mailbox is closed when nobody has used it for this long.
 const IDLE: Duration = Duration::from_secs(60);
@@ -39,8 +40,8 @@ type Mark = Arc<(u64, Snapshot)>;
 struct Source {
     shards: ShardSet,
     place: Option<(u64, u64)>,
-    /// Whether it has handed over all that it had made before it was first asked.
-    is_level: bool,
+    /// From its first answer on.
+    supply: Option<Supply>,
     /// The oldest mark that it has been asked about and has not passed.
     mark: Option<Mark>,
     call: Option<AbortHandle>,
@@ -162,10 +163,10 @@ impl Collector {
                 _ => {
                     source.iter().flat_map(|it| &it.call).for_each(AbortHandle::abort);
                     let kept = source.filter(|it| it.shards.covers(&shards));
-                    let (place, is_level) = kept.map(|it| (it.place, it.is_level)).unwrap_or_default();
+                    let (place, supply) = kept.map(|it| (it.place, it.supply)).unwrap_or_default();
                     self.ask(
                         node,
-                        Source { shards, place, is_level, mark: None, call: None, rested: Instant::now() },
+                        Source { shards, place, supply, mark: None, call: None, rested: Instant::now() },
                     );
                 }
             }
@@ -205,7 +206,7 @@ impl Collector {
             let call = PeerCall::Ask(Token::default(), Ask::Notices(collecting));
             let batch: Result<Batch> = peers.call_within(BEAT + PATIENCE, node, &call).await;
             // Then this node knows the addressees' grants, and can serve the token that they are given.
-            if let Some((newest, ..)) = batch.as_ref().ok().and_then(|batch| batch.notices.last()) {
+            if let Some(((newest, _), _)) = batch.as_ref().ok().and_then(|batch| batch.notices.last()) {
                 live.until(|cut| cut.covers(&newest.packs)).await;
             }
             event(node, batch)
@@ -217,7 +218,7 @@ impl Collector {
 
     fn take_in(&mut self, node: NodeId, batch: Result<Batch>) {
         let Some(mut source) = self.sources.remove(&node) else { return };
-        let Ok(Batch { serves, notices, missed, place, is_all, has_passed_mark }) = batch else {
+        let Ok(Batch { serves, notices, missed, place, has_passed_mark }) = batch else {
             self.sources.insert(node, Source { call: None, ..source });
             self.doubt(node, ShardSet::default());
             return self.choose_sources();
@@ -227,17 +228,18 @@ impl Collector {
             source.shards = source.shards.iter().filter(|&shard| serves.contains(shard)).collect();
         }
         if let Some(missed) = missed.filter(|_| source.shards != ShardSet::default()) {
-            self.mailbox.note_gap(source.shards, missed.packs);
+            self.mailbox.note_gap(missed.packs);
         }
-        let was_level = source.is_level && source.place.is_some_and(|(view, _)| view == place.0);
-        source.is_level = was_level || is_all;
-        for (made_at, is_news, notices) in notices {
+        source.supply.take_if(|_| source.place.is_none_or(|(view, _)| view != place.0));
+        let mark = || self.oldest_passed(source.shards).map(|mark| mark.1.cut.clone());
+        let supply = source.supply.get_or_insert_with(|| self.mailbox.begin_supply(mark()));
+        for (making, notices) in notices {
             let grants = notices.iter().flat_map(Notice::addressees);
             let keys =
                 self.live.ask_catalog(|it| grants.map(|grant| Ok((grant, it.key_of(grant)?))).collect());
             // The view is damaged. Its readers go on from their tokens at another.
             let Ok::<BTreeMap<_, _>, _>(keys) = keys else { return self.mailbox.close() };
-            self.mailbox.deliver(made_at, notices, was_level || is_news, |grant| keys[&grant]);
+            self.mailbox.deliver(supply, making, notices, |grant| keys[&grant]);
         }
         if let Some(mark) = source.mark.take_if(|_| has_passed_mark) {
             for shard in source.shards.iter() {

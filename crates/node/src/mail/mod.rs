@@ -2,8 +2,8 @@
 //!
 //! A view makes the notices of its own files, and hands them over (`source`). While a node has watchers, a `collector`
 //! asks each view of its region for those that are meant for the node's share of the keys, and sorts them into a `mailbox`.
-//! So what passes between nodes follows the notices, and not the number of watchers. Where a mailbox has a gap, the views
-//! are asked for one author's notices alone.
+//! So what passes between nodes follows the notices, and not the number of watchers. Where a mailbox has a gap, a watcher
+//! asks the views for its own notices, which they have stored.
 
 mod collector;
 mod mailbox;
@@ -15,7 +15,7 @@ use collector::Collector;
 pub use mailbox::{Mail, Mailbox, Reader};
 use ogv_core::ShardSet;
 use parking_lot::Mutex;
-pub use source::{hand_over, tells_news};
+pub use source::hand_over;
 
 use crate::cluster::Peers;
 use crate::views::{LiveView, Views};

@@ -3,31 +3,26 @@
 use std::time::Duration;
 
 use ogv_core::api::Notice;
-use ogv_core::{Result, ShardSet, Token, fail};
-use ogv_view::{From, Heard, Making, Snapshot};
+use ogv_core::{Cut, Result, ShardSet, Token, fail};
+use ogv_view::{From, Heard, Making};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
 use crate::cluster::Collecting;
-use crate::views::{LiveView, Views};
+use crate::views::Views;
 
 /// The longest that a collector is kept waiting.
 pub const BEAT: Duration = Duration::from_secs(2);
-/// Views apply packs in different orders. So a collector that changes views may hear again of this many, which a busy
-/// cluster writes in a few seconds. That is far cheaper than having each watcher's notices worked out.
-const REPEATED_PACKS: u64 = 8192;
 
 #[derive(Serialize, Deserialize)]
 pub struct Batch {
     /// The view's shards. The rest is about those of them that were asked for.
     pub serves: ShardSet,
-    /// Oldest first, by the cut at which they were made, and by whether they [are news](Making::is_news).
-    pub notices: Vec<(Token, bool, Vec<Notice>)>,
+    /// Oldest first, by their [`Making`].
+    pub notices: Vec<((Token, Cut), Vec<Notice>)>,
     /// If some are left out before these, a cut that has all their causes.
     pub missed: Option<Token>,
     pub place: (u64, u64),
-    /// Whether the view has made none after these.
-    pub is_all: bool,
     pub has_passed_mark: bool,
 }
 
@@ -72,17 +67,14 @@ pub async fn hand_over(
                     None => by_cut.push((making, vec![notice])),
                 }
             }
-            let heard = since.filter(|_| !by_cut.is_empty()).and_then(|it| live.view.at(&it).ok());
-            let is_news = |it: &Making| heard.as_ref().is_some_and(|heard| tells_news(&live, it, heard));
             return live.watch(Ok(Batch {
                 serves: live.shards,
                 notices: by_cut
                     .into_iter()
-                    .map(|(it, notices)| (Token::clone(&it.cut), is_news(&it), notices))
+                    .map(|(it, notices)| ((Token::clone(&it.cut), Cut::clone(&it.firsts)), notices))
                     .collect(),
                 missed: missed.as_deref().cloned(),
                 place: (id, number),
-                is_all,
                 has_passed_mark: is_told && is_all,
             }));
         }
@@ -91,9 +83,4 @@ pub async fn hand_over(
             timeout_at(deadline, listener.rung()).await.ok();
         }
     }
-}
-
-/// What a view made while it was being built may be of any time, however few packs ago that was.
-pub fn tells_news(live: &LiveView, making: &Making, heard: &Snapshot) -> bool {
-    making.is_news(heard, if live.was_young_at(&making.cut.packs) { 0 } else { REPEATED_PACKS })
 }

@@ -24,32 +24,28 @@ const OUTLINED_IN_A_FILE: usize = 32;
 const OUTLINING: Duration = Duration::from_secs(2);
 /// For an author whose grant is on its way.
 const GRANT_WAIT: Duration = Duration::from_secs(1);
+/// By then the views have passed what a watcher has just heard, and its cursor can move on before that has to make room.
+const PASSING: Duration = Duration::from_secs(6);
 
 impl Query {
-    /// Answers once there is a notice, or after [`NOTICE_WAIT`].
-    pub async fn notices(&self, subscription: &Subscription) -> Result<Response> {
-        let (since, deadline) = (&subscription.cursor.since, Instant::now() + NOTICE_WAIT);
-        self.check_token(since)?;
+    /// Answers once there is a notice, or after [`NOTICE_WAIT`]. What the subscriber has heard lies within `told`.
+    pub async fn notices(&self, subscription: &Subscription, told: &Token) -> Result<Response> {
+        let deadline = Instant::now() + NOTICE_WAIT;
+        let mut cursor = subscription.cursor.clone();
+        self.check_token(&cursor.since)?;
         // A mailbox closes with its view, as when the node's shards change.
-        let (live, id, mut mail) = loop {
+        let (live, Mail { notices, is_complete, mut causes, cursor }) = loop {
             let live = self.views.any()?;
-            if let Some((id, mail)) = self.wait_for_mail(&live, subscription, deadline).await? {
-                break (live, id, mail);
+            if let Some(mail) = self.wait_for_mail(&live, subscription, (&mut cursor, told), deadline).await?
+            {
+                break (live, mail);
             }
         };
-        if let Subject::Author(author) = subscription.subject
-            && mail.missed != ShardSet::default()
-        {
-            Box::pin(self.fill_gap(&mut mail, author, subscription)).await;
-        }
-        let Mail { notices, missed, mut causes, next, done } = mail;
-        // A watcher may have come with a newer token.
-        let done = done.filter(|done| done.cut.covers(&since.packs));
-        let since = done.map_or_else(|| since.clone(), |done| Token::clone(&done.token));
-        causes.join(&since.packs);
+        self.vitals.watch_gaps.add((!is_complete).into());
+        causes.join(&cursor.since.packs);
         let mut token = Token { cluster: self.peers.topology().layout().cluster, packs: causes };
         let mut outlines = None;
-        if subscription.wants_outlines && missed == ShardSet::default() {
+        if subscription.wants_outlines {
             let lander = match subscription.subject {
                 Subject::Author(grant) if subscription.knows_own => Some(grant),
                 _ => None,
@@ -68,38 +64,45 @@ impl Query {
             };
             outlines.iter().for_each(|(_, shown)| token.packs.join(&shown.packs));
         }
-        let cursor = NoticeCursor { since, place: Some((id, next)) };
-        let notices = Notices { notices, missed, cursor, outlines };
+        let notices = Notices { notices, is_complete, cursor, outlines };
         Ok(Response { token, reply: Reply::Answer(Answer::Notices(notices)) })
     }
 
-    /// With the id of its mailbox. `None` if that has closed.
+    /// `None` if the mailbox has closed. `cursor` moves on while there is no news.
     async fn wait_for_mail(
         &self,
         live: &Arc<LiveView>,
-        Subscription { subject, cursor, wants_outlines, knows_own, .. }: &Subscription,
+        Subscription { subject, scope, is_catching_up, knows_own, .. }: &Subscription,
+        (cursor, told): (&mut NoticeCursor, &Token),
         deadline: Instant,
-    ) -> Result<Option<(u64, Mail)>> {
-        let heard = live.snapshot(&cursor.since, true).await?.cut;
+    ) -> Result<Option<Mail>> {
+        let mut since = live.snapshot(&cursor.since, true).await?.cut;
         let (reader, homes) = match subject {
-            Subject::Scope(scope) => (Reader::Scope(scope), ShardSet::ALL),
+            Subject::Scope(scope) => (Reader { key: None, scope }, ShardSet::ALL),
             Subject::Author(grant) => {
                 let key = || live.view.catalog().key_of(*grant);
                 timeout(GRANT_WAIT, live.until(|_| key() != Ok(None))).await.ok();
                 let Some(key) = live.ask_catalog(|it| it.key_of(*grant))? else {
                     fail!(Behind, "this node knows no grant {grant}"; "try again");
                 };
-                let reader = if *wants_outlines { Reader::Changes(key) } else { Reader::Key(key) };
-                (reader, ShardSet::from_iter([Shard::of_key(key)]))
+                (Reader { key: Some(key), scope }, ShardSet::from_iter([Shard::of_key(key)]))
             }
         };
         let mailbox = self.mailboxes.having(live, homes);
         let mut bell = mailbox.listen(&reader);
-        let mut start = cursor.place.filter(|(id, _)| *id == mailbox.id).map_or(0, |(_, next)| next);
         let (mut has_had_turn, mut lingering) = (false, None);
-        while !mailbox.is_closed() {
-            let mail = mailbox.take(&reader, start, &heard);
-            let has_news = !mail.notices.is_empty() || mail.missed != ShardSet::default();
+        loop {
+            let mail = match is_catching_up {
+                true => mailbox.take_openings(&reader, cursor, &since),
+                false => mailbox.take(&reader, cursor, &since, &told.packs),
+            };
+            let has_news = !mail.notices.is_empty() || !mail.is_complete;
+            if mailbox.is_closed() {
+                if !has_news {
+                    *cursor = mail.cursor;
+                }
+                return Ok(None);
+            }
             let can_wait = |it: &Notice| match (subject, it.before, it.fate) {
                 (&Subject::Author(grant), None, Fate::Open(_)) => {
                     it.is_stopped || it.edit.author != grant && it.holder.is_some_and(|it| it.1 == grant)
@@ -108,8 +111,7 @@ impl Query {
             };
             if *knows_own && has_news && mail.notices.iter().all(can_wait) {
                 lingering.get_or_insert_with(|| deadline.min(Instant::now() + NOTICE_LINGER));
-                if let Some(end) =
-                    lingering.filter(|end| Instant::now() < *end && mail.missed == ShardSet::default())
+                if let Some(end) = lingering.filter(|end| Instant::now() < *end && mail.is_complete)
                     && timeout_at(end, bell.rung()).await.is_ok()
                 {
                     continue;
@@ -123,12 +125,16 @@ impl Query {
                 continue;
             }
             if has_news || Instant::now() >= deadline {
-                return Ok(Some((mailbox.id, mail)));
+                return Ok(Some(mail));
             }
-            start = mail.next;
-            timeout_at(deadline, bell.rung()).await.ok();
+            if mail.cursor.since != cursor.since {
+                since = live.watch(live.view.at(&mail.cursor.since))?.cut;
+            }
+            *cursor = mail.cursor;
+            let next_look =
+                if cursor.heard.is_empty() { deadline } else { deadline.min(Instant::now() + PASSING) };
+            timeout_at(next_look, bell.rung()).await.ok();
         }
-        Ok(None)
     }
 
     /// The conflicts in which the edits of some notices wait, at one cut that has `token`. The other files of a

@@ -1,106 +1,90 @@
-//! Fills the gaps of a mailbox for one author, from the notices that views have kept.
+//! What has happened in conflicts between two cuts, from the notices that views have stored.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use ogv_core::api::{Notice, Subscription};
-use ogv_core::{Cut, NodeId, OpId, Result, Shard, ShardSet, Token, fail};
-use ogv_view::{Making, Own};
+use ogv_core::api::{FileNotices, Page, Subject};
+use ogv_core::{FileId, NodeId, Result, ShardSet, Token};
+use ogv_view::{Effort, View};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
-use crate::cluster::{Ask, PeerCall, Route, SLOW_HEDGE_DELAY};
-use crate::mail::{Mail, tells_news};
+use crate::cluster::{Ask, PeerCall, Route, SLOW_HEDGE_DELAY, all_of};
 use crate::query::Query;
+use crate::query::bounds::merge;
 
-/// An author who has missed more at one view has them worked out, which goes by pages.
-const MOST_RECALLED: usize = 4096;
+/// How long further views are waited for, which may be cut off, before a replay is made instead.
+const FURTHER_VIEWS: Duration = Duration::from_secs(3);
 
 #[derive(Serialize, Deserialize)]
 pub struct Recalled {
     by: NodeId,
-    /// The shards for which this view cannot answer. It gives no notices of those.
+    /// The shards whose notices begin too late in this view. It gives none of those.
     lacking: ShardSet,
-    /// Oldest first.
-    notices: Vec<Notice>,
-    /// A cut that has their causes.
-    causes: Cut,
+    page: Page<FileNotices>,
 }
 
 impl Query {
-    /// Asks for each missed shard at its views in turn, in any region. Those that none has stay missed, and the watcher
-    /// has them worked out, which replays its files there.
-    pub(super) async fn fill_gap(
+    /// Asks for each shard at its views in turn, in any region. Those whose notices none has are replayed.
+    pub async fn recall(
         &self,
-        mail: &mut Mail,
-        author: OpId,
-        Subscription { cursor, began, .. }: &Subscription,
-    ) {
-        self.vitals.watch_gaps.add(1);
-        let (topology, mut until) = (self.peers.topology(), cursor.since.clone());
-        until.packs.join(&mail.causes);
-        let mut routes = BTreeMap::from_iter(mail.missed.iter().map(|it| (it, topology.serving(it).clone())));
+        subject: Subject,
+        since: Token,
+        shards: ShardSet,
+        after: Option<FileId>,
+        token: &Token,
+    ) -> Result<Page<FileNotices>> {
+        let (topology, mut left, mut pages) = (self.peers.topology(), shards, Vec::new());
+        let mut routes = BTreeMap::from_iter(shards.iter().map(|it| (it, topology.serving(it).clone())));
         while !routes.is_empty() {
             let sought = Vec::from_iter(routes.keys().copied());
             let shards_of = |items: &[usize]| ShardSet::from_iter(items.iter().map(|&at| sought[at]));
             let ask = |items: &[usize]| {
-                let (since, began) = (cursor.since.clone(), began.clone());
-                PeerCall::Ask(until.clone(), Ask::Recall { author, since, began, shards: shards_of(items) })
+                let (subject, since) = (subject.clone(), since.clone());
+                PeerCall::Ask(token.clone(), Ask::Recall { subject, since, shards: shards_of(items), after })
             };
-            let outcomes = self.peers.scatter(routes.values().collect(), SLOW_HEDGE_DELAY, &ask).await;
+            let outcomes = self.peers.scatter(routes.values().collect(), SLOW_HEDGE_DELAY, &ask);
+            let answers = if pages.is_empty() {
+                all_of(outcomes.await)?
+            } else {
+                let outcomes = timeout(FURTHER_VIEWS, outcomes).await.unwrap_or_default();
+                outcomes.into_iter().flat_map(|(_, answers)| answers).flatten().collect()
+            };
             let asked = std::mem::take(&mut routes);
-            for (items, answer) in outcomes.into_iter().flat_map(|(_, answers)| answers).flatten() {
-                let Recalled { by, lacking, notices, causes } = answer;
-                let filled = shards_of(&items).without(&lacking);
-                mail.notices.retain(|notice| !filled.contains(Shard::of_file(notice.file)));
-                mail.notices.extend(notices);
-                mail.causes.join(&causes);
-                mail.missed = mail.missed.without(&filled);
+            for (items, Recalled { by, lacking, page }) in answers {
+                left = left.without(&shards_of(&items).without(&lacking));
+                pages.push(page);
                 let others =
                     |shard| (shard, Route::from_iter(asked[&shard].iter().copied().filter(|&it| it != by)));
                 routes.extend(lacking.iter().map(others).filter(|(_, route)| !route.is_empty()));
             }
         }
-        self.vitals.watch_gaps_left.add((mail.missed != ShardSet::default()).into());
+        if left != ShardSet::default() {
+            self.vitals.watch_gaps_left.add(1);
+            pages.push(self.happened(subject, since, left, after, token).await?);
+        }
+        Ok(merge(pages, u32::MAX, |item| item.file))
     }
 
-    /// An author's notices of what has happened from one cut to another. As in a mailbox, some may be repeats.
     pub(super) async fn recall_here(
         &self,
-        author: OpId,
+        subject: Subject,
+        since: Token,
         shards: ShardSet,
-        began: Option<Token>,
-        cuts: [&Token; 2],
+        after: Option<FileId>,
+        token: &Token,
     ) -> Result<Recalled> {
         let live = self.views.covering(shards)?;
-        let (since, until) = (live.snapshot(cuts[0], true).await?, live.snapshot(cuts[1], true).await?);
-        live.make_notices_by(&until).await?;
-        let Own { mut notices, unborn, dropped } =
-            live.watch(live.view.notices_for(&since, shards, author, MOST_RECALLED))?;
-        if !live.is_ready() {
-            fail!(Unavailable, "this node's view has closed"; "ask another node");
-        }
-        let too_many = if notices.len() == MOST_RECALLED { shards } else { ShardSet::default() };
-        notices.retain(|(_, making)| !making.is_after(&until));
-        let is_repeat =
-            |it: &Making| began.iter().flat_map(|began| live.view.at(began)).any(|at| it.is_after(&at));
-        let unsure = notices.iter().filter(|(_, it)| !tells_news(&live, it, &since) && !is_repeat(it));
-        let unsure = unsure.map(|(notice, _)| Shard::of_file(notice.file)).collect();
-        let (vitals, mut lacking, mut causes) = (&self.vitals, ShardSet::default(), Cut::default());
-        for (shards, count) in [
-            (unborn, &vitals.recalls_before_start),
-            (dropped, &vitals.recalls_forgotten),
-            (unsure, &vitals.recalls_unsure),
-            (too_many, &vitals.recalls_too_many),
-        ] {
-            count.add((shards != ShardSet::default()).into());
-            lacking = lacking.union(&shards);
-        }
-        notices.retain(|(notice, _)| !lacking.contains(Shard::of_file(notice.file)));
-        notices.iter().for_each(|(_, making)| causes.join(&making.cut.packs));
-        Ok(Recalled {
-            by: self.peers.me,
-            lacking,
-            notices: notices.into_iter().map(|it| it.0).collect(),
-            causes,
-        })
+        let cuts = [live.snapshot(&since, true).await?, live.snapshot(token, true).await?];
+        live.make_notices_by(&cuts[1]).await?;
+        let lacking = live.view.lacks_notices(shards, &cuts[0]);
+        self.vitals.recalls_before_start.add((lacking != ShardSet::default()).into());
+        let files = (shards.without(&lacking), after);
+        let recall = move |view: &View, effort| view.recall(&subject, files, cuts.each_ref(), effort);
+        let page = match live.watch(recall(&live.view, Effort::Quick))? {
+            None => live.slowly(move |view| recall(view, Effort::Sweep)).await?,
+            none => none,
+        };
+        Ok(Recalled { by: self.peers.me, lacking, page: page.unwrap_or_default() })
     }
 }

@@ -119,6 +119,9 @@ impl ViewManager {
         let (live, is_in_use) =
             (LiveView::new(view.clone(), scheduler.clone(), self.random()), view.watch_use());
         let (is_new, commit_interval) = (view.cut().is_empty(), self.tuning.commit_interval);
+        if is_new {
+            view.postpone_notices();
+        }
         let mut upkeep = Upkeep { view, scheduler, commit_interval, vitals, committed: Default::default() }
             .start(self.random());
         let listed = Listed(&self.views);

@@ -25,6 +25,7 @@ __all__ = [
     "Edit",
     "File",
     "Job",
+    "LastBookmark",
     "Question",
     "connect",
     "create",
@@ -100,6 +101,10 @@ class File:
     def move(self, path: _Path, *, anew: bool = False) -> Edit: ...
     def chmod(self, mode: _Mode) -> Edit: ...
     def delete(self) -> Edit: ...
+
+@final
+class LastBookmark:
+    def __new__(cls) -> Self: ...
 
 @final
 class Client:
@@ -218,7 +223,7 @@ class Client:
         path: _Path | None,
         mine: bool,
         branches: tuple[str | None, bool, str | None],
-        since: str,
+        since: tuple[str, LastBookmark],
         timeout: float,
     ) -> Job[Update | None]: ...
 

@@ -77,13 +77,12 @@ class _Watch:
         timeout: float | None,
     ) -> None:
         self.client, self.path, self.mine, self.token = client, path, mine, after or client.token
-        self.branches, self.is_over = branches, False
+        self.branches, self.is_over, self.last = branches, False, _native.LastBookmark()
         self.deadline = math.inf if timeout is None else time.monotonic() + timeout
 
     def job(self) -> Job[Update | None]:
-        return self.client.next_update(
-            self.path, self.mine, self.branches, self.token, max(0, self.deadline - time.monotonic())
-        )
+        left = max(0, self.deadline - time.monotonic())
+        return self.client.next_update(self.path, self.mine, self.branches, (self.token, self.last), left)
 
     def hand_over(self, update: Update | None, end: type[Exception]) -> Update:
         if update is None:

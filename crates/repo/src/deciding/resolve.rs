@@ -109,7 +109,7 @@ impl Resolver {
             };
             match heard {
                 None => return Ok(self.decide(files, false).await),
-                Some(Some(Ok(heard))) if heard.is_complete() => {
+                Some(Some(Ok(heard))) if heard.is_complete => {
                     let opened = heard.notices.into_iter().filter(|it| matches!(it.fate, Fate::Open(_)));
                     let ruled = opened.filter(|it| self.rules.iter().any(|rule| rule.matches(&it.path)));
                     files.extend(ruled.map(|it| (it.file, it.path)));

@@ -186,7 +186,7 @@ impl Snapshot {
             let stream = news.get_or_insert_with(|| client.notices(Subject::Author(read_back.author), since));
             let hear = async {
                 while let Some(heard) = stream.try_next().await? {
-                    if !heard.is_complete()
+                    if !heard.is_complete
                         || heard.notices.iter().any(|it| read_back.files.contains_key(&it.file))
                     {
                         break;

@@ -189,7 +189,7 @@ impl Snapshot {
             WatchedBranches::All { prefix, author } => now.all_events(&then, prefix, *author).await?,
         };
         self.observe(&token)?;
-        Ok(Update { since, token, branches, ..Update::default() })
+        Ok(Update { branches, ..Update::between(since, token) })
     }
 
     async fn reading(&self, name: &str, lays: bool) -> Result<Reading> {

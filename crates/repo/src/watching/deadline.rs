@@ -3,12 +3,12 @@
 
 use std::time::Duration;
 
-use futures::TryStreamExt;
-use ogv_core::{OpId, Result, Token};
+use ogv_core::{OpId, Result};
 use tokio::time::{sleep, timeout};
 
+use crate::watching::hearing::Hearing;
 use crate::watching::watch::PACE;
-use crate::{Landed, Snapshot, Update, WatchedBranches, Watching, wrong_reply};
+use crate::{Bookmark, Landed, Snapshot, Update, WatchedBranches, Watching, wrong_reply};
 
 /// The last look tries to reach a node for the client's own timeout, but within these bounds.
 const LAST_LOOK: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(5)];
@@ -19,55 +19,77 @@ impl Snapshot {
     }
 
     /// The first update after `since`, or `None` if there is still none after `wait`.
-    #[ogv_core::boxed]
     pub async fn update_within(
         &self,
-        since: Token,
+        since: impl Into<Bookmark>,
         watching: &Watching,
         wait: Duration,
     ) -> Result<Option<Update>> {
         Ok(Some(self.news_within(since, watching, wait).await?).filter(|update| !update.is_empty()))
     }
 
-    /// The same, but with no news it gives an empty update, whose token is of the last look.
-    #[ogv_core::boxed]
-    pub async fn news_within(&self, since: Token, watching: &Watching, wait: Duration) -> Result<Update> {
+    /// The same, but with no news it gives an empty update, whose token is of the last look. Every interface watches by this.
+    pub async fn news_within(
+        &self,
+        since: impl Into<Bookmark>,
+        watching: &Watching,
+        wait: Duration,
+    ) -> Result<Update> {
         self.require_main("watching")?;
-        let live = self.live();
-        let first = async {
-            let (patient, mut from) = (live.with_timeout(Duration::MAX), since.clone());
-            loop {
-                let update = match watching.author {
-                    Some(_) => patient.next_update(from, watching.clone()).await?,
-                    None => {
-                        return patient
-                            .watch_for(from, watching.clone())
-                            .try_next()
-                            .await?
-                            .ok_or_else(wrong_reply);
-                    }
-                };
-                if !update.is_empty() {
-                    return Ok(Update { since: since.clone(), ..update });
-                }
-                from = update.token;
-                sleep(PACE).await;
-            }
-        };
+        match watching.author {
+            Some(author) => self.notices_within(since.into(), author, watching, wait).await,
+            None => self.changes_within(since.into(), watching, wait).await,
+        }
+    }
+
+    #[ogv_core::boxed]
+    async fn notices_within(
+        &self,
+        since: Bookmark,
+        author: OpId,
+        watching: &Watching,
+        wait: Duration,
+    ) -> Result<Update> {
+        let mut hearing = Hearing::new(self, author, &watching.scope, since)?;
         if !wait.is_zero()
-            && let Ok(update) = timeout(wait, first).await
+            && let Ok(update) = timeout(wait, hearing.next()).await
         {
             return update;
         }
-        live.observe(&since)?;
-        self.for_last_look().update_since(since.clone(), watching).await
+        Box::pin(hearing.look(&self.for_last_look())).await
+    }
+
+    #[ogv_core::boxed]
+    async fn changes_within(&self, since: Bookmark, watching: &Watching, wait: Duration) -> Result<Update> {
+        let (patient, mut quiet_until) = (self.live().with_timeout(Duration::MAX), since.cut.clone());
+        let first = async {
+            loop {
+                let past = patient.wait_past(quiet_until.clone());
+                let look =
+                    async { patient.at(past.await?).update_since(quiet_until.clone(), watching).await };
+                let update = futures::join!(look, sleep(PACE)).0?;
+                if !update.is_empty() {
+                    return Ok(update);
+                }
+                quiet_until = update.token;
+            }
+        };
+        let heard = async move { if wait.is_zero() { None } else { timeout(wait, first).await.ok() } }.await;
+        let update = match heard {
+            Some(update) => update,
+            None => {
+                patient.observe(&quiet_until)?;
+                self.for_last_look().update_since(quiet_until, watching).await
+            }
+        };
+        Ok(Update { since: since.cut, ..update? })
     }
 
     /// As [`Snapshot::news_within`], but the events of `branches` also end the wait. Both kinds go up to one cut.
     #[ogv_core::boxed]
     pub async fn all_news_within(
         &self,
-        since: Token,
+        since: Bookmark,
         watching: &Watching,
         branches: &WatchedBranches,
         wait: Duration,
@@ -75,13 +97,13 @@ impl Snapshot {
         let (of_files, of_branches) = tokio::select! {
             biased;
             news = self.news_within(since.clone(), watching, wait) => (Some(news?), None),
-            news = self.branch_news_within(since.clone(), branches, wait) => (None, Some(news?)),
+            news = self.branch_news_within(since.cut.clone(), branches, wait) => (None, Some(news?)),
         };
         let exact =
-            self.at(of_files.as_ref().or(of_branches.as_ref()).ok_or_else(wrong_reply)?.token.clone());
+            self.at(of_files.as_ref().or(of_branches.as_ref()).ok_or_else(wrong_reply)?.bookmark.cut.clone());
         let branches = match of_branches {
             Some(update) => update.branches,
-            None => exact.branch_update_since(since.clone(), branches).await?.branches,
+            None => exact.branch_update_since(since.cut.clone(), branches).await?.branches,
         };
         let update = match of_files {
             Some(update) => update,

@@ -1,126 +1,201 @@
-//! An author's notices with no gap. Where the nodes have forgotten some, those are worked out while the polls go on.
-//!
-//! A watcher that waited for that would fall out of its mailbox, and need it again for the time that it had waited.
+//! An author's next notices. They come from the mailbox of one node, and where that cannot tell, from what the views
+//! have stored.
 
-use futures::future::OptionFuture;
-use futures::{StreamExt, TryStreamExt, stream};
-use ogv_core::api::{Notice, Notices, OpenConflict, Subject};
-use ogv_core::{Fate, OpId, Result, Shard, ShardSet, Token};
+use std::collections::BTreeSet;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
 
-use crate::{Snapshot, Stream};
+use futures::TryStreamExt;
+use ogv_core::api::{Gist, MOST_HEARD, Notice, NoticeCursor, Notices, Subject, Subscription};
+use ogv_core::{OpId, RepoPath, Result, ShardSet, Token};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, sleep_until};
 
-/// Some conflicts with all their files, and the cut at which they are so.
-pub(crate) type Outlines = (Vec<OpenConflict>, Token);
+use crate::watching::watch::PACE;
+use crate::{Bookmark, Snapshot, Stream, Update};
 
-/// With more than this waiting behind a gap, the polls pause.
-const MOST_WAITING: usize = 1 << 16;
+/// Once some view has been awaited for this long, the others' notices are told, and so is each new conflict.
+const PATIENCE: Duration = Duration::from_secs(1);
 
-/// The notices of some shards are missing from a cut on.
-struct Gap {
-    since: Token,
-    shards: ShardSet,
-}
-
-/// A gap that is being worked out. It has only the shards that are not done.
-struct Filling {
-    gap: Gap,
+/// The views are being asked for all notices up to a cut, node by node.
+pub(super) struct CatchUp {
+    until: Token,
     parts: Stream<(ShardSet, Vec<Notice>)>,
-    /// What has been heard of its shards meanwhile. A file's notices are told in order.
-    waiting: Vec<Notice>,
-    /// All that have been found meanwhile, as one.
-    next: Option<Gap>,
+    left: ShardSet,
+    found: Vec<Notice>,
+    patient_until: Instant,
+    /// The new conflicts that have been told meanwhile.
+    early: Vec<(OpId, Gist)>,
 }
 
-pub(super) struct Heard {
-    /// The [token](Hearing::token) before these.
-    pub since: Token,
-    /// There may be none.
-    pub notices: Vec<Notice>,
-    pub outlines: Option<Outlines>,
-}
-
-pub(super) struct Hearing {
-    pub client: Snapshot,
+pub(super) struct Hearing<'a> {
+    /// It waits out outages.
+    client: Snapshot,
     author: OpId,
-    polls: Stream<Notices>,
-    /// That of the poll which is under way.
-    since: Token,
-    filling: Option<Box<Filling>>,
+    scope: &'a RepoPath,
+    /// The cut of the bookmark that it began with.
+    began: Token,
+    /// It moves only once an update is whole, so a step may be given up at any time.
+    cursor: NoticeCursor,
+    /// Whether the views are to be asked next.
+    is_behind: bool,
+    catch_up: Option<CatchUp>,
 }
 
-fn is_in(shards: ShardSet, notice: &Notice) -> bool {
-    shards.contains(Shard::of_file(notice.file))
-}
-
-/// A new conflict needs someone to act, so it is told at once even behind a gap, and again in its place.
-fn opens(notice: &Notice) -> bool {
-    notice.before.is_none() && matches!(notice.fate, Fate::Open(_))
-}
-
-impl Hearing {
-    pub fn new(client: Snapshot, author: OpId, polls: Stream<Notices>, since: Token) -> Self {
-        Self { client, author, polls, since, filling: None }
+impl<'a> Hearing<'a> {
+    pub fn new(client: &Snapshot, author: OpId, scope: &'a RepoPath, from: Bookmark) -> Result<Self> {
+        let client = client.live().with_timeout(Duration::MAX);
+        client.observe(&from.cut)?;
+        let catch_up = from.catch_up.and_then(|it| it.lock().take());
+        // The first update has all that the client could already read.
+        let is_behind = catch_up.is_some() || from.cursor.is_none() && client.token() != from.cut;
+        let cursor = from.cursor.unwrap_or_else(|| from.cut.clone().into());
+        Ok(Self { client, author, scope, began: from.cut, cursor, is_behind, catch_up })
     }
 
-    /// All that its packs have caused has been given.
-    pub fn token(&self) -> &Token {
-        self.filling.as_ref().map_or(&self.since, |it| &it.gap.since)
-    }
-
-    pub async fn next(&mut self) -> Result<Option<Heard>> {
-        let has_room = self.filling.as_ref().is_none_or(|it| it.waiting.len() < MOST_WAITING);
-        let part = OptionFuture::from(self.filling.as_mut().map(|it| it.parts.next()));
-        tokio::select! {
-            biased;
-            Some(Some(part)) = part => Ok(Some(self.take_part(part?))),
-            heard = self.polls.try_next(), if has_room => Ok(heard?.map(|heard| self.take_answer(heard))),
-        }
-    }
-
-    fn take_answer(&mut self, heard: Notices) -> Heard {
-        let since = self.token().clone();
-        let (is_complete, Notices { mut notices, missed, cursor, outlines }) = (heard.is_complete(), heard);
-        let (gap, count) =
-            (Gap { since: std::mem::replace(&mut self.since, cursor.since), shards: missed }, notices.len());
-        notices.retain(|it| !is_in(missed, it));
-        match &mut self.filling {
-            None if is_complete => {}
-            None => self.filling = Some(self.fill(gap)),
-            Some(filling) => {
-                if !is_complete {
-                    let next = filling.next.get_or_insert(gap);
-                    next.shards = next.shards.union(&missed);
+    /// Waits until there is news.
+    pub async fn next(&mut self) -> Result<Update> {
+        loop {
+            let was_behind = self.is_behind;
+            let update = match was_behind {
+                true => Box::pin(self.catch_up()).await?,
+                false => {
+                    let heard = self.poll(false).await?;
+                    self.take_answer(heard).await?
                 }
-                // The work on the next gap goes up to a cut that is yet to be taken, and so finds its own.
-                let later = filling.next.as_ref().map_or(ShardSet::default(), |it| it.shards);
-                let waits = |it: &&Notice| is_in(filling.gap.shards.without(&later), it);
-                filling.waiting.extend(notices.iter().filter(waits).cloned());
-                notices.retain(|it| opens(it) || !is_in(filling.gap.shards.union(&later), it));
+            };
+            if !update.is_empty() {
+                return Ok(self.hand_over(update));
+            } else if was_behind {
+                sleep(PACE).await;
             }
         }
-        Heard { since, outlines: outlines.filter(|_| notices.len() == count), notices }
     }
 
-    fn take_part(&mut self, (shards, mut notices): (ShardSet, Vec<Notice>)) -> Heard {
-        let since = self.token().clone();
-        let filling = self.filling.as_mut().expect("it gave the part");
-        notices.extend(filling.waiting.extract_if(.., |it| is_in(shards, it)));
-        filling.gap.shards = filling.gap.shards.without(&shards);
-        if filling.gap.shards == ShardSet::default() {
-            self.filling = filling.next.take().map(|next| self.fill(next));
+    /// All that has happened by the cut of `client`, or else by now. It goes on with any work that is under way.
+    pub async fn look(&mut self, client: &Snapshot) -> Result<Update> {
+        if let Some(CatchUp { until, left, mut found, early, .. }) = self.catch_up.take() {
+            let exact = client.at(until);
+            if left != ShardSet::default() {
+                found.extend(exact.happened(self.subject(), self.cursor.since.clone(), left).await?);
+            }
+            let update = self.take_all(&exact, found, &early).await?;
+            if !update.is_empty() {
+                return Ok(self.hand_over(update));
+            }
         }
-        Heard { since, notices, outlines: None }
+        let exact = client.snapshot().await?;
+        let found = exact.happened(self.subject(), self.cursor.since.clone(), ShardSet::ALL).await?;
+        let update = self.take_all(&exact, found, &[]).await?;
+        Ok(self.hand_over(update))
     }
 
-    fn fill(&self, gap: Gap) -> Box<Filling> {
-        let (client, subject) = (self.client.clone(), Subject::Author(self.author));
-        let (since, shards) = (gap.since.clone(), gap.shards);
-        let begin = async move {
-            let exact = client.snapshot().await?;
-            client.observe(&exact.token())?;
-            Result::<_>::Ok(exact.happened_by_node(subject, since, shards))
-        };
-        let parts = stream::once(ogv_transport::start(begin)).try_flatten().boxed();
-        Box::new(Filling { gap, parts, waiting: Vec::new(), next: None })
+    fn subject(&self) -> Subject {
+        Subject::Author(self.author)
     }
+
+    fn poll(&self, is_catching_up: bool) -> impl Future<Output = Result<Notices>> + use<> {
+        let subscription = Subscription {
+            scope: self.scope.clone(),
+            is_catching_up,
+            wants_outlines: self.scope.0.is_empty(),
+            knows_own: self.client.known.met.has_landed(),
+            ..self.client.subscription(self.subject(), self.cursor.clone())
+        };
+        let told = if self.cursor.heard.is_empty() { Token::default() } else { self.began.clone() };
+        let client = self.client.clone();
+        async move { Ok(client.poll(subscription, told).await?.0) }
+    }
+
+    async fn take_answer(&mut self, heard: Notices) -> Result<Update> {
+        let update = self.client.told(self.author, heard.notices, heard.outlines).await?;
+        self.cursor = heard.cursor;
+        self.is_behind |= !heard.is_complete;
+        Ok(Update { bookmark: self.client.token().into(), ..update })
+    }
+
+    /// One step: all that the views have, or some of it if they are slow.
+    async fn catch_up(&mut self) -> Result<Update> {
+        if self.catch_up.is_none() {
+            let exact = self.client.snapshot().await?;
+            self.catch_up = Some(CatchUp {
+                until: exact.token(),
+                parts: exact.happened_by_node(self.subject(), self.cursor.since.clone(), ShardSet::ALL),
+                left: ShardSet::ALL,
+                found: Vec::new(),
+                patient_until: Instant::now() + PATIENCE,
+                early: Vec::new(),
+            });
+        }
+        let (openings, work) = (self.poll(true), self.catch_up.as_mut().expect("it has begun"));
+        let (until, patient_until) = (work.until.clone(), work.patient_until);
+        let mut openings = pin!(async {
+            sleep_until(patient_until).await;
+            openings.await
+        });
+        while work.left != ShardSet::default() {
+            let has_room = self.cursor.heard.len() + work.found.len() <= MOST_HEARD;
+            let news =
+                if has_room { sift(&self.cursor, self.scope, work.found.clone()).0 } else { Vec::new() };
+            tokio::select! {
+                biased;
+                part = work.parts.try_next() => {
+                    let (shards, notices) = part?.ok_or_else(crate::wrong_reply)?;
+                    work.left = work.left.without(&shards);
+                    work.found.extend(notices);
+                }
+                () = sleep_until(patient_until), if !news.is_empty() => {
+                    let (notices, gists): (_, Vec<_>) = news.into_iter().unzip();
+                    let update = self.client.at(until).told(self.author, notices, None).await?;
+                    self.cursor.heard.extend(gists);
+                    return Ok(Update { bookmark: self.client.token().into(), ..update });
+                }
+                heard = &mut openings => {
+                    let heard = heard?;
+                    work.early.extend(heard.notices.iter().map(|it| (it.edit.edit.op, Gist::of(it))));
+                    return self.take_answer(heard).await;
+                }
+            }
+        }
+        let (found, early) = (work.found.clone(), work.early.clone());
+        self.take_all(&self.client.at(until), found, &early).await
+    }
+
+    /// Moves on to the cut of `exact`, given all the notices up to there.
+    async fn take_all(
+        &mut self,
+        exact: &Snapshot,
+        found: Vec<Notice>,
+        early: &[(OpId, Gist)],
+    ) -> Result<Update> {
+        // One that was told before older news of its edit is told again in its place.
+        let is_overtaken = |(op, _): &&(OpId, Gist)| found.iter().any(|it| it.edit.edit.op == *op);
+        let overtaken = Vec::from_iter(early.iter().filter(is_overtaken).map(|(_, gist)| *gist));
+        let (news, mut passed) = sift(&self.cursor, self.scope, found);
+        passed.extend(overtaken);
+        let update = exact.told(self.author, news.into_iter().map(|it| it.0).collect(), None).await?;
+        self.client.observe(&exact.token())?;
+        self.cursor.heard.retain(|gist| !passed.contains(gist));
+        (self.cursor.since, self.cursor.place) = (exact.token(), None);
+        (self.is_behind, self.catch_up) = (false, None);
+        Ok(Update { bookmark: exact.token().into(), ..update })
+    }
+
+    fn hand_over(&mut self, update: Update) -> Update {
+        let catch_up = self.catch_up.take().map(|work| Arc::new(Mutex::new(Some(work))));
+        let bookmark = Bookmark { cursor: Some(self.cursor.clone()), catch_up, ..update.bookmark };
+        Update { since: self.began.clone(), token: self.cursor.since.clone(), bookmark, ..update }
+    }
+}
+
+/// Of all notices since a cursor's cut, those within `scope`: the ones that it has not heard, and the gists of all.
+fn sift(
+    cursor: &NoticeCursor,
+    scope: &RepoPath,
+    mut all: Vec<Notice>,
+) -> (Vec<(Notice, Gist)>, BTreeSet<Gist>) {
+    all.retain(|it| it.path.is_within(scope));
+    let gists = Gist::in_turn(all.iter().map(|it| (it, Gist::of(it))));
+    (cursor.unheard(all.into_iter().zip(gists.iter().copied())), gists.into_iter().collect())
 }

@@ -1,5 +1,6 @@
 //! What happens from one cut to the next, for those who wait on it.
 
+pub(crate) mod bookmark;
 pub(crate) mod branches;
 pub(crate) mod compare;
 pub(crate) mod deadline;

@@ -1,46 +1,30 @@
-//! What happens to one author's edits: as the nodes push it, or between two cuts.
+//! What the nodes' notices mean for one author.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use futures::{StreamExt, stream};
-use ogv_core::api::{self, OpenConflict, Subject};
-use ogv_core::{Fate, FileView, OpId, RepoPath, Result, Token};
+use ogv_core::api::{self, OpenConflict};
+use ogv_core::{Fate, FileView, OpId, Result, Token};
 use ogv_transport::in_order;
 
 use crate::report::{Conflict, Contender, Credit};
-use crate::watching::hearing::{Heard, Hearing, Outlines};
-use crate::{Happened, Notice, Snapshot, Stream, Update};
+use crate::{Happened, Notice, Snapshot, Update};
+
+/// Some conflicts with all their files, and the cut at which they are so.
+pub(super) type Outlines = (Vec<OpenConflict>, Token);
 
 impl Snapshot {
-    pub(crate) fn pushed(&self, since: Token, author: OpId, scope: RepoPath) -> Stream<Update> {
-        let (wants_outlines, known) = (scope.0.is_empty(), self.known.clone());
-        let knows_own = move || known.met.has_landed();
-        let polls = self.polls(Subject::Author(author), since.clone(), wants_outlines, knows_own);
-        let updates =
-            stream::try_unfold(Hearing::new(self.clone(), author, polls, since), move |mut hearing| {
-                let scope = scope.clone();
-                async move {
-                    let Some(Heard { since, notices, outlines }) = hearing.next().await? else {
-                        return Ok(None);
-                    };
-                    let update = Update { since, token: hearing.token().clone(), ..Update::default() };
-                    let client = hearing.client.clone();
-                    Ok(Some((client.told(update, author, &scope, notices, outlines).await?, hearing)))
-                }
-            });
-        updates.boxed()
-    }
-
-    /// Adds to `update` what the nodes' notices mean for the author. `outlines` are read unless they came along.
-    pub(crate) async fn told(
+    /// An update that has only its notices and conflicts. `outlines` are read unless they came along.
+    #[ogv_core::boxed]
+    pub(super) async fn told(
         &self,
-        mut update: Update,
         author: OpId,
-        scope: &RepoPath,
         mut notices: Vec<api::Notice>,
         outlines: Option<Outlines>,
     ) -> Result<Update> {
-        notices.retain(|notice| notice.path.is_within(scope));
+        let mut update = Update::default();
+        if notices.is_empty() {
+            return Ok(update);
+        }
         let named =
             notices.iter().flat_map(|it| it.holder.map(|it| it.1).into_iter().chain([it.edit.author]));
         let own = self.of_same_key(author, named.collect()).await?;

@@ -55,7 +55,7 @@ impl Client {
     /// The same, for an update about this key's edits.
     #[ogv_core::boxed]
     pub async fn setbacks_in(&self, update: &Update) -> Result<Vec<Setback>> {
-        let exact = self.at(update.token.clone());
+        let exact = self.at(update.bookmark.cut.clone());
         let (mut all, decided) = futures::try_join!(
             Box::pin(exact.undone_since(&update.since)),
             Box::pin(exact.decided_against(update))

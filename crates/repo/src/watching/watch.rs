@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, future, stream};
-use ogv_core::api::{Changed, Subject};
-use ogv_core::{ConflictId, FileId, OpId, RepoPath, Result, Shard, Token};
+use futures::{StreamExt, stream};
+use ogv_core::api::Changed;
+use ogv_core::{ConflictId, FileId, OpId, RepoPath, Result, Token};
 use serde::{Deserialize, Serialize};
 
 use crate::report::{Conflict, Credit};
-use crate::{BranchEvent, Snapshot, Stream};
+use crate::watching::hearing::Hearing;
+use crate::{Bookmark, BranchEvent, Snapshot, Stream};
 
 /// The least time between two looks, so that a busy repository gives larger updates rather than more.
 pub(crate) const PACE: Duration = Duration::from_millis(50);
@@ -28,8 +29,10 @@ pub struct Watching {
 pub struct Update {
     /// The earlier cut.
     pub since: Token,
-    /// Watching from this goes on with no gap.
+    /// Watching from this goes on with no gap. An author may then hear its last few notices again.
     pub token: Token,
+    /// Watching from this also repeats nothing.
+    pub bookmark: Bookmark,
     /// By ascending file.
     pub changed: Vec<Changed>,
     /// Who changed each of those files, oldest first.
@@ -74,6 +77,11 @@ pub enum Happened {
 }
 
 impl Update {
+    /// One with no news yet.
+    pub(super) fn between(since: Token, token: Token) -> Self {
+        Self { since, bookmark: token.clone().into(), token, ..Self::default() }
+    }
+
     /// Whether it has no news.
     pub fn is_empty(&self) -> bool {
         self.changed.is_empty()
@@ -95,55 +103,44 @@ impl Snapshot {
         self.watch_for(since, scope.into())
     }
 
-    /// As [`Snapshot::watch`], perhaps for one author's edits alone. The nodes then push each notice, and one who
-    /// goes on from an update's token may hear some again.
-    pub fn watch_for(&self, since: Token, watching: Watching) -> Stream<Update> {
-        let client = self.live().with_timeout(Duration::MAX);
-        let updates = match watching.author {
-            Some(author) => client.pushed(since, author, watching.scope),
-            None => {
-                let next = move |since| {
-                    let (client, watching) = (client.clone(), watching.clone());
-                    async move {
-                        let (update, ()) =
-                            futures::join!(client.next_update(since, watching), tokio::time::sleep(PACE));
-                        update.map(|update| Some((update.clone(), update.token)))
-                    }
-                };
-                stream::try_unfold(since, next).boxed()
-            }
+    /// As [`Snapshot::watch`], perhaps for one author's edits alone. Each update is from [`Snapshot::news_within`].
+    pub fn watch_for(&self, since: impl Into<Bookmark>, watching: Watching) -> Stream<Update> {
+        let next = async |(client, since, watching): (Snapshot, Bookmark, Watching)| {
+            let update = client.news_within(since, &watching, Duration::MAX).await?;
+            let bookmark = update.bookmark.clone();
+            Ok(Some((update, (client, bookmark, watching))))
         };
-        updates.try_filter(|update| future::ready(!update.is_empty())).boxed()
+        stream::try_unfold((self.clone(), since.into(), watching), next).boxed()
     }
 
     /// Waits for something after `since`, and gives all that has happened by then. It may turn out to be nothing.
-    pub async fn next_update(&self, since: Token, watching: impl Into<Watching>) -> Result<Update> {
+    pub async fn next_update(
+        &self,
+        since: impl Into<Bookmark>,
+        watching: impl Into<Watching>,
+    ) -> Result<Update> {
         self.require_main("watching")?;
-        let watching = watching.into();
-        let Some(author) = watching.author else {
-            return self.at(self.wait_past(since.clone()).await?).update_since(since, &watching).await;
-        };
-        self.notices(Subject::Author(author), since.clone()).try_next().await?;
-        let client = self.live();
-        client.observe(&since)?;
-        client.update_since(since, &watching).await
+        let (since, watching) = (since.into(), watching.into());
+        match watching.author {
+            Some(_) => self.news_within(since, &watching, Duration::MAX).await,
+            None => self.at(self.wait_past(since.cut.clone()).await?).update_since(since, &watching).await,
+        }
     }
 
     /// What has happened after `since`, up to this client's cut. It does not wait.
+    pub async fn update_since(&self, since: impl Into<Bookmark>, watching: &Watching) -> Result<Update> {
+        self.update_from(since.into(), watching).await
+    }
+
     #[ogv_core::boxed]
-    pub async fn update_since(&self, since: Token, watching: &Watching) -> Result<Update> {
+    async fn update_from(&self, since: Bookmark, watching: &Watching) -> Result<Update> {
         self.require_main("watching")?;
-        let exact = self.snapshot().await?;
-        let mut update = Update { since, token: exact.token(), ..Update::default() };
-        match watching.author {
-            Some(author) => {
-                let notices = exact
-                    .happened(Subject::Author(author), update.since.clone(), Shard::all().collect())
-                    .await?;
-                update = exact.told(update, author, &watching.scope, notices, None).await?;
-            }
-            None => exact.compare_files(&mut update, &watching.scope).await?,
+        if let Some(author) = watching.author {
+            return Hearing::new(self, author, &watching.scope, since)?.look(self).await;
         }
+        let exact = self.snapshot().await?;
+        let mut update = Update::between(since.cut, exact.token());
+        exact.compare_files(&mut update, &watching.scope).await?;
         self.observe(&update.token)?;
         Ok(update)
     }

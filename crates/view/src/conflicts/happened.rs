@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::api::{Notice, Subject};
 use ogv_core::{
-    ConflictId, EditId, Fate, FileId, OpId, Result, Role, Shard, ShardSet, Source, Step, TrackKind, Wanted,
+    ConflictId, EditId, Fate, FileId, OpId, Result, Role, Shard, ShardSet, Source, Step, Token, TrackKind,
+    Wanted,
 };
 use ogv_reduce::Settlement;
 
@@ -172,9 +173,7 @@ impl Conflicts {
         };
         let mut within = Vec::new();
         for ix in unsure {
-            let [then, now] = [since, now].map(|cut| self.namespace.named(ix, cut));
-            within
-                .extend((then?.last_path.is_within(scope) || now?.last_path.is_within(scope)).then_some(ix));
+            within.extend(self.is_ever_within(ix, scope, [since, now])?.then_some(ix));
         }
         Ok(within)
     }
@@ -187,8 +186,29 @@ impl Conflicts {
         Ok([created?, edited?, clashing.collect()].concat())
     }
 
-    /// The notices for the subject, of what has happened in a file from one cut to another.
+    /// The notices for the subject, of what has happened in a file from one cut to another. Only the time before the
+    /// view's own begin is worked out, so this costs no more for being asked late.
     pub fn happened(
+        &self,
+        subject: &Subject,
+        grants: &[OpId],
+        ix: FileIx,
+        [since, now]: [&Snapshot; 2],
+    ) -> Result<Vec<Notice>> {
+        let Some(begun) = self.stored.begun(Shard::of_file(self.files.get(ix).id)) else {
+            return self.worked_out(subject, grants, ix, [since, now]);
+        };
+        let mut packs = self.timeline.cut_at(begun)?.meet(&now.cut);
+        packs.join(&since.cut);
+        let middle = self.timeline.at(&Token { cluster: now.token.cluster, packs })?;
+        let mut notices = self.worked_out(subject, grants, ix, [since, &middle])?;
+        let mut listed = self.stored.between(&self.stored.addressees(grants, &middle)?, [&middle, now])?;
+        notices.extend(self.recall_file(ix, listed.remove(&ix).unwrap_or_default(), [&middle, now])?);
+        Ok(notices)
+    }
+
+    /// The same by comparing the file at the two cuts.
+    fn worked_out(
         &self,
         subject: &Subject,
         grants: &[OpId],
@@ -222,23 +242,23 @@ impl Conflicts {
         );
         let own = before.into_iter().filter(|(_, party)| is_meant(party.edit.author));
         moves.extend(own.filter_map(|(seat, party)| moved(seat, Some(party), None)));
-        let file = self.files.get(ix);
-        // No track shows a contest between tracks or files. Those that have come and gone are known only as notices.
-        let mut released = self.notices.lock().released(file.id, grants, since.upper, now.lower);
         // Only an author is told of those, and it takes a replay to find them.
-        for kind in TrackKind::BOTH.into_iter().filter(|_| !matches!(subject, Subject::Scope(_))) {
-            let at_hand = |tick| self.contents.version_until(ix, tick).filter(|_| kind == TrackKind::Content);
-            released.extend(self.chains.released(
-                file.track(ix, kind),
-                file.chain(kind),
-                [since, now],
-                at_hand,
-            )?);
-        }
+        let mut released = if grants.is_empty() { Vec::new() } else { self.released(ix, [since, now])? };
         released.retain(|edit| is_meant(edit.author));
-        let mut notices = self.tell_of(file.id, &seen, moves, settlements, &BTreeMap::new(), released)?;
+        let mut notices =
+            self.tell_of(self.files.get(ix).id, &seen, moves, settlements, &BTreeMap::new(), released)?;
         notices.retain(|it| is_meant(it.edit.author) || it.addressees().any(is_meant));
         Ok(notices)
+    }
+
+    /// The edits that ceased to wait on a track at some pack between two cuts.
+    pub(super) fn released(&self, ix: FileIx, cuts: [&Snapshot; 2]) -> Result<Vec<Source>> {
+        let (file, mut released) = (self.files.get(ix), Vec::new());
+        for kind in TrackKind::BOTH {
+            let at_hand = |tick| self.contents.version_until(ix, tick).filter(|_| kind == TrackKind::Content);
+            released.extend(self.chains.released(file.track(ix, kind), file.chain(kind), cuts, at_hand)?);
+        }
+        Ok(released)
     }
 
     /// Whether a file is known to have no news, without loading its content. A large move has a great many such.

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use ogv_core::api::ConflictFilter;
 use ogv_core::{ConflictId, EditId, OpId, RepoPath, Result, Source, TrackKind};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use super::queue::{Queue, Stir};
 use crate::spells::Spells;
@@ -81,7 +81,8 @@ pub struct Index {
     /// The conflicts that have closed, and the stretches between two looks in which others may have come and gone.
     spells: Spells,
     /// Those that were open or waiting when the view was opened, or have come with a shard, until they are looked at.
-    restored: FxHashSet<FileIx>,
+    /// Each has the tick up to which its notices need not be made.
+    restored: FxHashMap<FileIx, Tick>,
 }
 
 /// Counts one more or one less, and says whether that makes or ends the entry.
@@ -98,12 +99,12 @@ fn count<K: Ord>(counts: &mut BTreeMap<K, u32>, key: K, is_added: bool) -> bool 
 }
 
 impl Index {
-    /// `waiting` is the files that were in the queue at the last commit.
-    pub fn load(rows: Rows, mut waiting: Vec<FileIx>) -> Result<Index> {
+    /// `waiting` is what was [untold](Self::untold) at the last commit, which was made at the tick `now`.
+    pub fn load(rows: Rows, mut waiting: Vec<(FileIx, Tick)>, now: Tick) -> Result<Index> {
         let mut contested = FxHashMap::default();
         rows.each(&Key::Contested(0).kind(), |key, (tick, is_open): (Tick, bool)| {
             contested.insert(path_and_file(key).1, tick);
-            waiting.extend(is_open.then_some(path_and_file(key).1));
+            waiting.extend(is_open.then_some((path_and_file(key).1, now)));
         })?;
         let by_tick = contested.iter().map(|(&ix, &tick)| (tick, ix)).collect();
         let mut spells = Spells::default();
@@ -123,25 +124,34 @@ impl Index {
             spells,
             restored,
         };
-        waiting.into_iter().for_each(|ix| index.restore(ix, Stir { has_content: true, is_renamed: true }));
+        waiting
+            .into_iter()
+            .for_each(|(ix, told)| index.restore(ix, Stir { has_content: true, is_renamed: true }, told));
         Ok(index)
     }
 
-    /// Queues a file of whose conflicts nothing is known.
-    pub fn restore(&mut self, ix: FileIx, stir: Stir) {
+    /// Queues a file of whose conflicts nothing is known. Notices are to be made of what has happened after `told`.
+    pub fn restore(&mut self, ix: FileIx, stir: Stir, told: Tick) {
         self.queue.push(ix, stir, 0);
-        self.restored.insert(ix);
+        self.restored.entry(ix).or_insert(told);
+    }
+
+    /// The files in the queue, each with the tick after which its notices have yet to be made.
+    pub fn untold(&self) -> Vec<(FileIx, Tick)> {
+        self.queue.ticks().map(|(ix, since)| (ix, self.restored(ix).unwrap_or(since))).collect()
+    }
+
+    /// Takes in a file that has no conflict. See [`Index::update`] for the ticks.
+    pub fn close_all(&mut self, ix: FileIx, ticks: [Tick; 2]) {
+        if self.is_open(ix) {
+            self.update(ix, ticks, Update { path: RepoPath::default(), parties: Vec::new(), is_whole: true });
+        }
     }
 
     /// Forgets a file that is served no more.
     pub fn remove(&mut self, ix: FileIx) {
-        if self.is_open(ix) {
-            self.update(
-                ix,
-                [0, 0],
-                Update { path: RepoPath::default(), parties: Vec::new(), is_whole: true },
-            );
-        }
+        self.close_all(ix, [0, 0]);
+        self.restored.remove(&ix);
         if let Some(tick) = self.contested.remove(&ix) {
             self.by_tick.remove(&(tick, ix));
             self.rows.remove(Key::Contested(ix));
@@ -204,9 +214,15 @@ impl Index {
         self.by_id.len()
     }
 
-    /// Says whether the index has lost what it knew of the file's conflicts, which it says only once.
-    pub fn take_restored(&mut self, ix: FileIx) -> bool {
-        self.restored.remove(&ix)
+    /// If the index has lost what it knew of the file's conflicts, the tick that it was [restored](Self::restore) with.
+    pub fn restored(&self, ix: FileIx) -> Option<Tick> {
+        self.restored.get(&ix).copied()
+    }
+
+    /// Ends a look at a file. See [`Queue::finish`].
+    pub fn finish(&mut self, ix: FileIx, told: Tick) {
+        self.restored.remove(&ix);
+        self.queue.finish(ix, told);
     }
 
     /// Takes in a file as it is at `tick`, which it had as of `after`. Gives each edit that has moved.

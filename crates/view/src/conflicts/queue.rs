@@ -96,6 +96,11 @@ impl Queue {
         self.waiting.keys().copied()
     }
 
+    /// The same, each with the tick as of which the index has it.
+    pub fn ticks(&self) -> impl Iterator<Item = (FileIx, Tick)> {
+        self.waiting.iter().filter_map(|(&ix, it)| Some((ix, it.since()?)))
+    }
+
     /// The index reflects every file as of this tick.
     pub fn oldest(&self) -> Option<Tick> {
         self.counts.keys().next().copied()

@@ -65,6 +65,8 @@ pub enum Key<'a> {
     Uncredited(OpId),
     /// That a note is, or has been, at this path.
     Note(&'a RepoPath, FileIx),
+    /// That the notice at this offset, which was made at this tick, is for the author with this number.
+    Notice(u32, u64, u64),
     /// The number of an author or a stream, by the kind of its other row.
     Number([u8; 1], &'a [u8]),
     /// That a branch has open work now.
@@ -135,6 +137,9 @@ impl Key<'_> {
             Key::Leaves(ix) => join(&[b"l", &ix.to_be_bytes()]),
             Key::Manifest => join(&[b"z"]),
             Key::Note(path, ix) => join(&[b"n", &path.0, &[0], &ix.to_be_bytes()]),
+            Key::Notice(to, tick, offset) => {
+                join(&[b"T", &to.to_be_bytes(), &tick.to_be_bytes(), &offset.to_be_bytes()])
+            }
             Key::Operation(op) => join(&[b"o", &op.0]),
             Key::Path(path, ix) => join(&[b"p", path, &[0], &ix.to_be_bytes()]),
             Key::Set(op) => join(&[b"S", &op.0[..SET_ID]]),
@@ -178,6 +183,12 @@ pub fn filtered(key: &[u8]) -> Option<&[u8]> {
 pub fn path_and_file(key: &[u8]) -> (&[u8], FileIx) {
     let (start, ix) = key.split_last_chunk().expect("such a key ends in a file");
     (start.get(1..start.len() - 1).unwrap_or_default(), FileIx::from_be_bytes(*ix))
+}
+
+/// What the key of a `Notice` row ends in.
+pub fn tick_and_offset(key: &[u8]) -> (u64, u64) {
+    let both = u128::from_be_bytes(*key.last_chunk().expect("such a key ends in both"));
+    ((both >> u64::BITS) as u64, both as u64)
 }
 
 /// The page that the key of a `Spilled` row ends in.

@@ -122,6 +122,38 @@ impl Timeline {
         })
     }
 
+    /// The packs that had been applied by a tick. It costs least for a recent one.
+    pub fn cut_at(&self, tick: Tick) -> Result<Cut> {
+        let of_stream = |Position { stream, number }| {
+            let is_within = |number| {
+                Result::<_>::Ok(number == 0 || self.bases.tick(Position { stream, number })? <= tick)
+            };
+            let (mut within, mut beyond) = (number, number + 1);
+            while !is_within(within)? {
+                (within, beyond) = (within.saturating_sub(2 * (beyond - within)), within);
+            }
+            while within + 1 < beyond {
+                let middle = u64::midpoint(within, beyond);
+                *if is_within(middle)? { &mut within } else { &mut beyond } = middle;
+            }
+            Ok(Position { stream, number: within })
+        };
+        self.cut().iter().map(of_stream).collect()
+    }
+
+    pub fn at_tick(&self, tick: Tick) -> Result<Snapshot> {
+        let (cut, cluster) = (self.cut_at(tick)?, self.head.read().token.cluster);
+        let token = Arc::new(Token { cluster, packs: cut.clone() });
+        Ok(Snapshot { token, cut: Arc::new(cut), lower: tick, upper: tick })
+    }
+
+    /// The view as it was before any of the packs of its last so many milliseconds.
+    pub fn before_last(&self, milliseconds: u64) -> Result<Snapshot> {
+        let (now, time) = (self.now(), self.head.read().latest.0.saturating_sub(milliseconds));
+        let packs = self.up_to(&now.cut, LogCursor { time, ..LogCursor::default() })?;
+        self.at_tick(self.at(&Token { cluster: now.token.cluster, packs })?.lower)
+    }
+
     pub fn tick_of(&self, applied: Position) -> Result<Tick> {
         self.bases.tick(applied)
     }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::Target;
-use crate::{ConflictId, EditId, Fate, FileId, FileView, OpId, RepoPath, Shard, ShardSet, Source, Token};
+use super::{NoticeCursor, Target};
+use crate::{ConflictId, EditId, Fate, FileId, FileView, OpId, RepoPath, Shard, Source, Token};
 use crate::{Wanted, WantedConflicts};
 
 /// A conflict passes if it meets every condition in some file.
@@ -91,9 +91,10 @@ pub struct Subscription {
     /// [That of the author's key](Shard::of_key). Any node can answer, but the one with its mailbox does at the least cost.
     pub home: Shard,
     pub cursor: NoticeCursor,
-    /// The cursor's first `since`, once that has moved on. What has happened after this may be told again.
-    pub began: Option<Token>,
-    /// As an outline has all of a change's files, an author may then be told of only one of them.
+    /// Only the notices of the files within this. An author is told of only one file of a change.
+    pub scope: RepoPath,
+    /// The subscriber is making up for a gap. Meanwhile it wants just the notices that [open](Notice::opens) a conflict.
+    pub is_catching_up: bool,
     pub wants_outlines: bool,
     /// The subscriber lands the author's changes itself, and so has outlined those that were held. Their outlines then
     /// have only the files of the notices, and a `file_count` of 0. Any news but that an edit of the author's has been
@@ -101,33 +102,18 @@ pub struct Subscription {
     pub knows_own: bool,
 }
 
-/// How far a subscriber has heard.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NoticeCursor {
-    /// It has heard of all that the packs of this token caused. Any node can go on from here, with some repeats.
-    pub since: Token,
-    /// The mailbox that it last heard from, and the number of its next notice. That one goes on from there.
-    pub place: Option<(u64, u64)>,
-}
-
 /// The token of the response has all that these tell of.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Notices {
     /// Those of one file are oldest first.
     pub notices: Vec<Notice>,
-    /// The shards of which some notices are lost. [`Query::Happened`](super::Query::Happened) makes up for them, from
-    /// the token of the cursor that was sent.
-    pub missed: ShardSet,
+    /// If not, this node cannot tell what comes after these. [`Query::Happened`](super::Query::Happened) can, from the
+    /// new cursor up to the token of the response.
+    pub is_complete: bool,
     pub cursor: NoticeCursor,
     /// If they were wanted, and are few: the conflicts in which the notices' edits still wait, each with all its files,
     /// and the cut at which they are so.
     pub outlines: Option<(Vec<OpenConflict>, Token)>,
-}
-
-impl Notices {
-    pub fn is_complete(&self) -> bool {
-        self.missed == ShardSet::default()
-    }
 }
 
 /// A file that was looked at, with its notices, of which there may be none.
@@ -178,6 +164,11 @@ impl Notice {
         let holder = self.holder.map(|(_, author)| author).filter(|_| to_holder);
         let author = Some(self.edit.author).filter(|&author| to_author && Some(author) != holder);
         author.into_iter().chain(holder)
+    }
+
+    /// Whether the edit has begun to wait, so that someone needs to act.
+    pub fn opens(&self) -> bool {
+        self.before.is_none() && matches!(self.fate, Fate::Open(_))
     }
 
     /// What to read for the conflicts that the edits of some notices still wait in.

@@ -351,7 +351,7 @@ fn a_watcher_needs_no_look_at_the_past_when_any_node_of_its_region_crashes_and_c
             scene.world.run_for(700);
         }
         assert_eq!(scene.busy_with("notices"), [scene.home], "{struck:?}");
-        assert_eq!(scene.calls("catch_up").iter().sum::<u64>(), 0, "{struck:?}");
+        assert_eq!(scene.calls("peer_catch_up").iter().sum::<u64>(), 0, "{struck:?}");
         assert!(struck != scene.home || scene.calls("peer_recall").iter().any(|&calls| calls > 0));
     }
 }

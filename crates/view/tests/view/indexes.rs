@@ -18,7 +18,7 @@ use crate::world::{AUTHORS, LABELS, PATHS, World};
 use crate::{ALL, check, feed, open, past, seeds, token_of};
 
 /// Feeds two views that share the shards, through restarts, moves and uneven upkeep, and looks at them at some cuts.
-async fn at_cuts(usual_seeds: u64, look: impl Fn(&[Arc<View>; 2], &World, &(Token, Cut), &mut StdRng)) {
+pub async fn at_cuts(usual_seeds: u64, look: impl Fn(&[Arc<View>; 2], &World, &(Token, Cut), &mut StdRng)) {
     // The others have shown faults.
     for seed in (0..seeds(usual_seeds)).chain([20, 59, 700_007]) {
         println!("seed {seed}");
@@ -461,42 +461,6 @@ fn an_author_who_follows_the_notices_knows_which_of_their_edits_are_open() {
     }
 }
 
-#[test]
-fn a_view_that_lacks_room_has_all_of_an_authors_notices_in_the_shards_where_it_has_dropped_none() {
-    let (mut found, mut lacked, mut outlasted) = (0, false, false);
-    for seed in 0..seeds(8) {
-        let random = &mut StdRng::seed_from_u64(seed);
-        let world = World::new(random, 400);
-        let [small, large] = [1 << 20, 1 << 30].map(|cache_bytes| {
-            let config = ogv_view::Config { cache_bytes, shards: ShardSet::ALL, ..crate::config(&world, 0) };
-            View::open(Arc::new(MemoryDisk::new(seed)), "view", config).unwrap()
-        });
-        let mut cuts = vec![small.now().unwrap()];
-        for count in 1..=world.packs.len() {
-            for view in [&small, &large] {
-                feed(view, &world, count);
-                view.materialise(ALL).unwrap();
-            }
-            cuts.push(small.now().unwrap());
-            let shards = Shard::all().filter(|_| random.gen_bool(0.8)).collect();
-            let (since, author) = (cuts.choose(random).unwrap(), *AUTHORS.choose(random).unwrap());
-            let grants = small.catalog().of_same_key(author).unwrap();
-            let mut all = large.notices(From::Beyond(since), shards, ShardSet::ALL);
-            assert!(all.is_all && all.missed.is_none());
-            all.notices.retain(|(it, _)| it.addressees().any(|grant| grants.contains(&grant)));
-            let own = small.notices_for(since, shards, author, usize::MAX).unwrap();
-            let theirs = ShardSet::from_iter(all.notices.iter().map(|it| Shard::of_file(it.0.file)));
-            assert!(theirs.covers(&own.dropped) && own.unborn == ShardSet::default());
-            all.notices.retain(|it| !own.dropped.contains(Shard::of_file(it.0.file)));
-            assert!(own.notices == all.notices, "seed {seed}, after {count} packs");
-            let has_forgotten = small.notices(From::Beyond(since), shards, ShardSet::ALL).missed.is_some();
-            outlasted |= has_forgotten && !own.notices.is_empty();
-            (found, lacked) = (found + own.notices.len(), lacked || own.dropped != ShardSet::default());
-        }
-    }
-    assert!(found > 100 && lacked && outlasted, "{found}, {lacked}, {outlasted}");
-}
-
 #[tokio::test]
 async fn a_view_that_is_opened_again_makes_no_notices_of_its_old_conflicts() {
     let (world, disk) = (World::new(&mut StdRng::seed_from_u64(0), 140), MemoryDisk::new(0));
@@ -511,7 +475,7 @@ async fn a_view_that_is_opened_again_makes_no_notices_of_its_old_conflicts() {
 }
 
 /// The edits of an author that wait in the model, if wanted also where a claim is pending.
-fn waiting(model: &Repository, author: OpId, with_pending: bool) -> BTreeSet<(EditId, ConflictId)> {
+pub fn waiting(model: &Repository, author: OpId, with_pending: bool) -> BTreeSet<(EditId, ConflictId)> {
     let open =
         open_in(model).into_iter().filter(|(it, _)| with_pending || it.kind != ConflictKind::PendingChange);
     let edits = open.flat_map(|(conflict, view)| {

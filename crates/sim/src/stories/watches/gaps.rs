@@ -2,9 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use ogv_client::{Choice, Notice, Update};
+use ogv_client::{Bookmark, Choice, Notice, Update};
 use ogv_core::ShardSet;
-use ogv_core::api::Subject;
 
 use super::*;
 
@@ -15,13 +14,10 @@ impl Scene {
 
     /// How many the nodes that run have been asked for. It prints why.
     fn replays(&self) -> u64 {
-        for name in ["watch_gaps", "watch_gaps_left"] {
+        for name in ["watch_gaps", "watch_gaps_left", "recalls_before_start"] {
             print!("{name} {}, ", self.sum(&format!("{name}_total")));
         }
-        for name in ["before_start", "forgotten", "unsure", "too_many"] {
-            print!("{name} {}, ", self.sum(&format!("recalls_{name}_total")));
-        }
-        let replays = self.calls("catch_up").iter().sum();
+        let replays = self.calls("peer_catch_up").iter().sum();
         println!("replays {replays}");
         replays
     }
@@ -119,29 +115,90 @@ fn a_watcher_needs_no_replay_when_the_only_view_that_has_its_notices_was_slow() 
 }
 
 #[test]
-fn a_watcher_replays_only_the_shards_that_no_view_has() {
-    let mut scene = Scene::unwatched();
-    let since = scene.writer.token();
-    let missed = scene.hold_edits();
-    scene.world.run_for(11_000);
-    scene.restart([0, 3, 6, 1, 4, 7, 2]);
-    let had = scene.world.layout().node(NodeId(2)).shards;
-    let (watcher, subject) = (scene.watcher.clone(), Subject::Author(scene.watcher.signer().author));
-    let (mut polls, from) = (watcher.notices(subject, since.clone()), since);
-    let left = scene.world.wait(0, async move {
-        let mut left = ShardSet::default();
-        while let Ok(heard) = tokio::time::timeout(Duration::from_secs(5), polls.try_next()).await {
-            left = left.union(&heard?.expect("a watch goes on").missed);
-        }
-        Ok(left)
-    });
-    assert_eq!(left, had);
-    scene.watch_from(from);
-    assert!(scene.hears(&missed, 0) && scene.replays() <= 3);
+fn a_watcher_needs_no_replay_when_every_node_has_restarted() {
+    // Before the views' next commit, and after it.
+    for wait in [0, 11_000] {
+        let mut scene = Scene::unwatched();
+        let old = scene.hold_edits();
+        let since = scene.writer.token();
+        let missed = scene.hold_edits();
+        scene.world.run_for(wait);
+        scene.restart(0..9);
+        scene.watch_from(since);
+        assert!(scene.hears(&missed, 0) && scene.heard.lock().is_disjoint(&old), "{wait}");
+        assert_eq!(scene.replays(), 0, "{wait}");
+    }
 }
 
 #[test]
-fn a_replay_that_one_node_holds_up_keeps_the_others_work_and_delays_no_new_conflict() {
+fn a_watcher_needs_no_replay_when_the_same_shards_move_in_every_region_at_once() {
+    let mut scene = Scene::new();
+    scene.world.run_for(60_000);
+    let mut layout = scene.world.layout().clone();
+    layout.version += 1;
+    let had = Vec::from_iter(layout.nodes.iter().map(|it| it.shards));
+    (0..9).for_each(|node| layout.nodes[node].shards = had[(node + 3) % 9]);
+    let (next, admin) = (layout.sign(&scene.world.admin), scene.writer.clone());
+    scene.world.layouts.push(next.clone());
+    scene.world.spawn(1, async move { admin.set_layout(next).await.unwrap() });
+    for _ in 0..10 {
+        assert!(scene.hears_of_new_edits(5000));
+        scene.world.run_for(500);
+    }
+    assert_eq!(scene.replays(), 0);
+}
+
+#[test]
+fn an_old_token_is_replayed_only_once_every_view_of_a_shard_has_been_built_again() {
+    let mut scene = Scene::on(3);
+    let old = scene.hold_edits();
+    let since = scene.writer.token();
+    let missed = scene.hold_edits();
+    for struck in (0..3).map(NodeId) {
+        scene.world.kill(struck).unwrap();
+        scene.world.machine(struck).disk = crate::marking::unmarked_disk(1);
+        scene.world.mend().unwrap();
+        scene.world.run_for(21_000);
+        let (watcher, since) = (scene.watcher.clone(), since.clone());
+        let watching = Watching { author: Some(watcher.signer().author), ..Watching::default() };
+        let update = scene.world.wait(0, async move { Ok(watcher.update_since(since, &watching).await?) });
+        let held = update.notices.iter().filter(|it| it.happened == Happened::Held).map(|it| it.op);
+        assert!(held.collect::<BTreeSet<_>>() == missed && missed.is_disjoint(&old));
+        assert_eq!(scene.replays() > 0, struck == NodeId(2));
+    }
+}
+
+/// As over HTTP, each call has only the text of the last answer's token.
+#[test]
+fn one_who_goes_on_from_each_token_in_another_region_hears_everything_once_while_nodes_restart() {
+    let mut scene = Scene::unwatched();
+    let (watcher, heard) = (scene.watcher.clone(), Arc::new(Mutex::new(Vec::new())));
+    let (noted, mut text) = (heard.clone(), scene.writer.token().to_string());
+    scene.world.spawn(0, async move {
+        let watching = Watching { author: Some(watcher.signer().author), ..Watching::default() };
+        for turn in 0.. {
+            let since = Bookmark::named(&text, text.parse().unwrap()).unwrap();
+            let client = watcher.in_region(["r0", "r0", "r1", "r2"][turn % 4]).unwrap();
+            let update = client.news_within(since, &watching, Duration::MAX).await.unwrap();
+            noted.lock().extend(update.notices.iter().map(|it| (it.op, it.happened)));
+            text = update.bookmark.to_string();
+        }
+    });
+    let mut held = BTreeSet::new();
+    for struck in [None, Some(0), None, Some(3), Some(4), None, Some(6)] {
+        held.extend(scene.hold_edits());
+        scene.restart(struck);
+        scene.world.run_for(1500);
+    }
+    scene.world.run_for(10_000);
+    let mut told = Vec::from_iter(heard.lock().iter().filter(|it| it.1 == Happened::Held).map(|it| it.0));
+    told.sort();
+    assert_eq!(told, Vec::from_iter(held));
+    assert_eq!(scene.replays(), 0);
+}
+
+#[test]
+fn a_catch_up_that_one_node_holds_up_keeps_the_others_work_and_delays_no_new_conflict() {
     let mut scene = Scene::unwatched();
     let since = scene.writer.token();
     let missed = scene.hold_edits();

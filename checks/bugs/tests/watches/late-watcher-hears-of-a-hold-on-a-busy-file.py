@@ -1,11 +1,7 @@
-# Known issue: If a watcher goes on from an old token after a restart, it is not told that an edit was held and released, once the file has had 512 more edits. `ogv conflicts --mine` has what is held now. [wrong answer]
-"""Harm: wrong answer. A watcher that goes on from its token is not told that its edit was out of the tree and came back.
-Promise: "To go on later with no gap, give the last `token` as `--after`", and an edit "that was held and released between two updates gets
-both notices" (commands.md).
+"""A watcher that goes on from its token is told that its edit was out of the tree and came back, however busy the file has been since.
 Steps: a stalled edit displaces Ada's for a moment, and then gives way. The nodes are restarted. Cy adds 600 lines to the file, one by one.
 Ada runs `watch --mine --after` with the token of her land.
-Wrong: she gets neither `held` nor `decided`, which the same command gave before. Right: it gives both again. CONTROL=1: Cy adds 100 lines.
-Cause: `released` (view/src/chain/replay.rs) steps through only the last 512 links. Older ones are known only from notices in memory."""
+Right: she gets `held` and `decided`, as the same command gave before. CONTROL=1: Cy adds 100 lines."""
 
 from storelab import *
 

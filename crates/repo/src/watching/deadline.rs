@@ -43,7 +43,7 @@ impl Snapshot {
     }
 
     #[ogv_core::boxed]
-    async fn notices_within(
+    pub(super) async fn notices_within(
         &self,
         since: Bookmark,
         author: OpId,
@@ -64,9 +64,7 @@ impl Snapshot {
         let (patient, mut quiet_until) = (self.live().with_timeout(Duration::MAX), since.cut.clone());
         let first = async {
             loop {
-                let past = patient.wait_past(quiet_until.clone());
-                let look =
-                    async { patient.at(past.await?).update_since(quiet_until.clone(), watching).await };
+                let look = patient.next_update(quiet_until.clone(), watching.clone());
                 let update = futures::join!(look, sleep(PACE)).0?;
                 if !update.is_empty() {
                     return Ok(update);

@@ -7,4 +7,5 @@ pub(crate) mod deadline;
 mod hearing;
 pub(crate) mod own_edits;
 pub(crate) mod setbacks;
+mod steps;
 pub(crate) mod watch;

@@ -113,7 +113,7 @@ impl Snapshot {
         stream::try_unfold((self.clone(), since.into(), watching), next).boxed()
     }
 
-    /// Waits for something after `since`, and gives all that has happened by then. It may turn out to be nothing.
+    /// Waits for something after `since`, and gives all that has happened by then, or of a scope the next step of it. It may turn out to be nothing.
     pub async fn next_update(
         &self,
         since: impl Into<Bookmark>,
@@ -122,8 +122,8 @@ impl Snapshot {
         self.require_main("watching")?;
         let (since, watching) = (since.into(), watching.into());
         match watching.author {
-            Some(_) => self.news_within(since, &watching, Duration::MAX).await,
-            None => self.at(self.wait_past(since.cut.clone()).await?).update_since(since, &watching).await,
+            Some(author) => self.notices_within(since, author, &watching, Duration::MAX).await,
+            None => self.at(self.next_step(&since.cut).await?).update_since(since, &watching).await,
         }
     }
 

@@ -125,6 +125,26 @@ fn a_watcher_asks_one_node_and_is_told_without_a_look_at_the_past() {
 }
 
 #[test]
+fn a_watch_of_a_scope_that_is_far_behind_goes_on_in_steps() {
+    let mut scene = Scene::on(3);
+    let client = scene.writer.clone();
+    let (landed, steps) = scene.world.wait(1, async move {
+        let (since, mut landed, mut steps) = (client.token(), Vec::new(), Vec::new());
+        for number in 0..2100 {
+            landed.push(client.land(creating(&format!("file-{number}")), "").await?.op);
+        }
+        let mut updates = client.watch(since, Default::default());
+        while steps.iter().map(BTreeSet::len).sum::<usize>() < landed.len() {
+            let update = updates.try_next().await?.expect("a watch goes on");
+            steps.push(BTreeSet::from_iter(update.ops.values().flatten().map(|it| it.op)));
+        }
+        Ok((landed, steps))
+    });
+    let (first, rest) = landed.split_at(steps[0].len());
+    assert_eq!(steps, [first, rest].map(|ops| BTreeSet::from_iter(ops.iter().copied())));
+}
+
+#[test]
 fn an_author_who_decides_its_held_edit_at_once_hears_of_both_in_one_answer() {
     let mut scene = Scene::new();
     let (client, polls) = (scene.watcher.clone(), |scene: &Scene| scene.calls("notices").iter().sum::<u64>());

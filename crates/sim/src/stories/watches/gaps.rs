@@ -71,6 +71,30 @@ fn an_idle_watcher_needs_no_replay_though_others_notices_have_filled_every_view(
 }
 
 #[test]
+fn a_watcher_needs_no_replay_when_its_own_notices_have_filled_every_view() {
+    let mut scene = Scene::tuned(3, |world| world.tuning.cache_bytes = 1 << 20);
+    let (watcher, since) = (scene.watcher.clone(), scene.watcher.token());
+    let watching = Watching { author: Some(watcher.signer().author), ..Watching::default() };
+    let mut updates = watcher.watch_for(since, watching);
+    let mut held = scene.hold_edits();
+    // It reads one update, and no more until the end.
+    let (mut updates, first) =
+        scene.world.wait(0, async move { Ok(updates.try_next().await.map(|it| (updates, it))?) });
+    (0..25).for_each(|_| held.extend(scene.hold_edits()));
+    let all = scene.world.wait(0, async move {
+        let mut all = Vec::from_iter(first);
+        while let Ok(next) = tokio::time::timeout(Duration::from_secs(3), updates.try_next()).await {
+            all.extend(next?);
+        }
+        Ok(all)
+    });
+    let notices = all.iter().flat_map(|it| &it.notices).filter(|it| it.happened == Happened::Held);
+    let mut told = Vec::from_iter(notices.map(|it| it.op));
+    told.sort();
+    assert_eq!((told, scene.replays()), (Vec::from_iter(held), 0));
+}
+
+#[test]
 fn a_watcher_needs_no_replay_when_every_view_gains_other_shards() {
     let mut scene = Scene::new();
     scene.hold_anothers_edits(1);

@@ -76,8 +76,9 @@ impl View {
         unsure.into_iter().for_each(|ix| {
             index.restore(ix, Stir { has_content: edited.contains(&ix), is_renamed: true }, begun.lower)
         });
-        drop((table, index));
+        // A file that is taken from the queue before it is served is passed over.
         self.shards.serve(self.shards().union(&shards));
+        drop((table, index));
         self.shards.moves().gain = None;
         true
     }

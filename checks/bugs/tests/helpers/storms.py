@@ -29,6 +29,7 @@ def calls(c):
             found[kind, outcome] += int(float(count))
         for kind, seconds in re.findall(r'ogv_call_cpu_seconds_total{kind="(\w+)"} (\S+)', text):
             found[kind, "cpu"] += float(seconds)
+        found["replays", "made"] += int(float(re.findall(r"\nogv_watch_gaps_left_total\S* (\S+)", text)[-1]))
     return found
 
 
@@ -84,7 +85,7 @@ class Storm:
         ended = int(time.time() - self.start) + 1
         counts = [self.at(second) or calls(self.c) for second in range(ended, ended + GRACE + LOOK + 1, LOOK)]
         for n, step in enumerate(after - before for before, after in zip(counts, counts[1:])):
-            print(f"{LOOK * n:3} s after:", *(f"{it} {of(step, it)}" for it in ("catch_up", "peer_catch_up")))
+            print(f"{LOOK * n:3} s after:", *(f"{it} {of(step, it)}" for it in ("catch_up", "replays")))
         for it in self.witnesses:
             it.is_over = True
         held = [(it.heard[op], when) for it in self.witnesses for op, when in list(it.held.items())]
@@ -100,7 +101,7 @@ class Storm:
 
         before, after = figures(self.trigger - LOOK), figures(ended + GRACE)
         before[0] > 0.85 * RATE or unset(f"only {before[0]:.0f} of {RATE} a second landed before the trigger")
-        asked, replays = of(counts[-1] - counts[-2], "catch_up"), sum(of(counts[-1], "peer_catch_up").values())
+        asked, replays = of(counts[-1] - counts[-2], "catch_up"), counts[-1]["replays", "made"]
         lost, twice = sum(not heard for heard, _ in held), sum(len(heard) > 1 for heard, _ in held)
         late = sum(heard[0] > when + PATIENCE for heard, when in held if heard and when > self.start + ended + GRACE)
         verdict(

@@ -127,18 +127,22 @@ fn a_watcher_asks_one_node_and_is_told_without_a_look_at_the_past() {
 #[test]
 fn a_watch_of_a_scope_that_is_far_behind_goes_on_in_steps() {
     let mut scene = Scene::on(3);
-    let client = scene.writer.clone();
-    let (landed, steps) = scene.world.wait(1, async move {
-        let (since, mut landed, mut steps) = (client.token(), Vec::new(), Vec::new());
-        for number in 0..2100 {
-            landed.push(client.land(creating(&format!("file-{number}")), "").await?.op);
-        }
+    let (client, since, mut landed) = (scene.writer.clone(), scene.writer.token(), Vec::new());
+    for number in 0..2100 {
+        let client = client.clone();
+        landed.push(
+            scene.world.wait(1, async move { Ok(client.land(creating(&format!("{number}")), "").await?.op) }),
+        );
+    }
+    let count = landed.len();
+    let steps = scene.world.wait(1, async move {
+        let mut steps = Vec::new();
         let mut updates = client.watch(since, Default::default());
-        while steps.iter().map(BTreeSet::len).sum::<usize>() < landed.len() {
+        while steps.iter().map(BTreeSet::len).sum::<usize>() < count {
             let update = updates.try_next().await?.expect("a watch goes on");
             steps.push(BTreeSet::from_iter(update.ops.values().flatten().map(|it| it.op)));
         }
-        Ok((landed, steps))
+        Ok(steps)
     });
     let (first, rest) = landed.split_at(steps[0].len());
     assert_eq!(steps, [first, rest].map(|ops| BTreeSet::from_iter(ops.iter().copied())));
@@ -371,7 +375,7 @@ fn a_watcher_needs_no_look_at_the_past_when_any_node_of_its_region_crashes_and_c
             scene.world.run_for(700);
         }
         assert_eq!(scene.busy_with("notices"), [scene.home], "{struck:?}");
-        assert_eq!(scene.calls("peer_catch_up").iter().sum::<u64>(), 0, "{struck:?}");
+        assert_eq!(scene.replays(), 0, "{struck:?}");
         assert!(struck != scene.home || scene.calls("peer_recall").iter().any(|&calls| calls > 0));
     }
 }

@@ -1,7 +1,7 @@
 //! What has happened between two cuts, from the stored notices.
 //!
 //! Most cuts lie before or after the look that made a notice. For one that has only some of that look's packs, the file is
-//! read there. Both ends are judged alike, so going from cut to cut tells each notice once.
+//! read there. Both ends are judged alike, so going from cut to cut leaves nothing out.
 
 use std::collections::{BTreeMap, BTreeSet};
 

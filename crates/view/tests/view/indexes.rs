@@ -490,6 +490,7 @@ async fn what_has_happened_since_a_cut_leads_from_the_models_conflicts_then_to_t
     at_cuts(4, |views, world, (token, cut), random| {
         let (author, mut notices) = (*AUTHORS.choose(random).unwrap(), Vec::new());
         for view in views {
+            view.postpone_notices();
             let cuts = [view.at(token).unwrap(), view.now().unwrap()];
             for file in
                 view.files_with_news(&Subject::Author(author), view.shards(), None, cuts.each_ref()).unwrap()

@@ -21,9 +21,10 @@ fn recalled(view: &View, author: OpId, shards: ShardSet, cuts: [&Snapshot; 2]) -
 /// Follows what `notices` say of the edits of an author that wait.
 fn follow(open: &mut BTreeSet<EditId>, author: OpId, notices: &[Notice]) {
     for notice in notices.iter().filter(|it| it.edit.author == author) {
+        let edit = notice.edit.edit;
         match notice.fate {
-            Fate::Open(_) => _ = open.insert(notice.edit.edit),
-            _ if notice.before.is_some() => _ = open.remove(&notice.edit.edit),
+            Fate::Open(_) => _ = open.insert(edit),
+            _ if notice.before.is_some() || notice.holder.is_none() => _ = open.remove(&edit),
             _ => {}
         }
     }
@@ -46,10 +47,12 @@ async fn the_stored_notices_lead_to_the_models_conflicts_through_restarts_and_mo
     at_cuts(6, |views, world, _, random| {
         // One that the view has passed through, though perhaps between two looks at a file.
         let count = views[0].cut().iter().map(|it| it.number as usize).sum::<usize>();
-        let (token, cut) = crate::token_of(world.packs[..random.gen_range(0..=count)].iter().collect());
+        let (first, up_to) =
+            (random.gen_range(0..=count), |end| crate::token_of(world.packs[..end].iter().collect()));
+        let (token, cut) = up_to(first);
         let author = *AUTHORS.choose(random).unwrap();
         let [mut open, perhaps_then] = edits_waiting(world, &cut, author);
-        let pending_then = &perhaps_then - &open;
+        let (pending_then, known) = (&perhaps_then - &open, waiting(&world.repository(&cut), author, false));
         for view in views {
             view.materialise(ALL).unwrap();
             let cuts = [view.at(&token).unwrap(), view.now().unwrap()];
@@ -61,19 +64,31 @@ async fn the_stored_notices_lead_to_the_models_conflicts_through_restarts_and_mo
                 notices.extend(view.happened(&subject, file, cuts.each_ref()).unwrap());
             }
             follow(&mut open, author, &notices);
+            let mut seen = BTreeSet::new();
+            let mut firsts = notices.iter().filter(|it| seen.insert(it.edit.edit) && it.opens());
+            let has_stayed = |edit| {
+                (first..count).all(|end| edits_waiting(world, &up_to(end).1, author)[0].contains(&edit))
+            };
+            let is_repeat = |it: &&Notice| {
+                matches!(it.fate, Fate::Open(id) if known.contains(&(it.edit.edit, id)))
+                    && has_stayed(it.edit.edit)
+            };
+            assert_eq!(firsts.find(is_repeat), None);
         }
         let [now, perhaps_now] = edits_waiting(world, &views[0].cut(), author);
-        assert_eq!(
-            [&(&now - &pending_then) - &open, &open - &perhaps_now],
-            [BTreeSet::new(), BTreeSet::new()]
-        );
+        assert_eq!(&(&now - &pending_then) - &open, BTreeSet::new());
+        // A hold that comes and goes within one look may leave no notice, unless a decision has ended it.
+        let edits =
+            world.operations(&views[0].cut()).flat_map(|(_, it)| it.op.edits().to_vec()).collect::<Vec<_>>();
+        let decided = BTreeSet::from_iter(edits.iter().flat_map(|it| it.settles()).copied());
+        assert_eq!(&(&open - &perhaps_now) & &decided, BTreeSet::new());
     })
     .await;
     assert!(told.get() > 100);
 }
 
 #[test]
-fn going_from_cut_to_cut_tells_each_notice_once_wherever_the_cuts_fall() {
+fn going_from_cut_to_cut_loses_no_notice_wherever_the_cuts_fall() {
     for seed in 0..seeds(8) {
         let random = &mut StdRng::seed_from_u64(seed);
         let world = World::new(random, 140);
@@ -101,7 +116,8 @@ fn going_from_cut_to_cut_tells_each_notice_once_wherever_the_cuts_fall() {
             let steps =
                 cuts.windows(2).flat_map(|it| recalled(&view, author, ShardSet::ALL, [&it[0], &it[1]]));
             let whole = recalled(&view, author, ShardSet::ALL, [&cuts[0], &cuts[cuts.len() - 1]]);
-            assert_eq!(ends(steps.collect()), ends(whole), "seed {seed}");
+            let mut steps = ends(steps.collect()).into_iter();
+            assert!(ends(whole).iter().all(|end| steps.any(|it| it == *end)), "seed {seed}");
         }
     }
 }

@@ -12,14 +12,24 @@ impl Scene {
         self.world.layout().ids().filter_map(|id| self.world.status(id)).map(|it| it.metrics[name]).sum()
     }
 
-    /// How many the nodes that run have been asked for. It prints why.
-    fn replays(&self) -> u64 {
+    /// How many the nodes that run have asked for. It prints why.
+    pub(super) fn replays(&self) -> u64 {
         for name in ["watch_gaps", "watch_gaps_left", "recalls_before_start"] {
             print!("{name} {}, ", self.sum(&format!("{name}_total")));
         }
-        let replays = self.calls("peer_catch_up").iter().sum();
-        println!("replays {replays}");
-        replays
+        self.sum("watch_gaps_left_total") as u64
+    }
+
+    /// Whether every node has the last layout, and no shard to gain or lose.
+    fn has_layout(&self) -> bool {
+        let layout = self.world.layout();
+        let is_done = |id| {
+            let shards = layout.node(id).shards.iter().count() as f64;
+            self.world
+                .status(id)
+                .is_some_and(|it| (it.layout_version, it.metrics["view_shards"]) == (layout.version, shards))
+        };
+        layout.ids().all(is_done)
     }
 
     fn restart(&mut self, nodes: impl IntoIterator<Item = u16>) {
@@ -116,7 +126,7 @@ fn a_watcher_needs_no_replay_when_every_view_gains_other_shards() {
     for _ in 0..5 {
         assert!(scene.hears_of_new_edits(5000));
     }
-    assert!(scene.replays() == 0 && scene.sum("watch_gaps_total") > 0.0);
+    assert!(scene.replays() == 0 && scene.has_layout());
 }
 
 /// The slow one makes its notices late, and so of what the watcher has heard long ago.
@@ -169,7 +179,7 @@ fn a_watcher_needs_no_replay_when_the_same_shards_move_in_every_region_at_once()
         assert!(scene.hears_of_new_edits(5000));
         scene.world.run_for(500);
     }
-    assert_eq!(scene.replays(), 0);
+    assert!(scene.replays() == 0 && scene.has_layout());
 }
 
 #[test]

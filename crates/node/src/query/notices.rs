@@ -1,5 +1,6 @@
 //! A watcher's poll: its mail, with the conflicts that it tells of.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,7 +32,7 @@ impl Query {
     /// Answers once there is a notice, or after [`NOTICE_WAIT`]. What the subscriber has heard lies within `told`.
     pub async fn notices(&self, subscription: &Subscription, told: &Token) -> Result<Response> {
         let deadline = Instant::now() + NOTICE_WAIT;
-        let mut cursor = subscription.cursor.clone();
+        let mut cursor = Cow::Borrowed(&subscription.cursor);
         self.check_token(&cursor.since)?;
         // A mailbox closes with its view, as when the node's shards change.
         let (live, Mail { notices, is_complete, mut causes, cursor }) = loop {
@@ -73,7 +74,7 @@ impl Query {
         &self,
         live: &Arc<LiveView>,
         Subscription { subject, scope, is_catching_up, knows_own, .. }: &Subscription,
-        (cursor, told): (&mut NoticeCursor, &Token),
+        (cursor, told): (&mut Cow<'_, NoticeCursor>, &Token),
         deadline: Instant,
     ) -> Result<Option<Mail>> {
         let mut since = live.snapshot(&cursor.since, true).await?.cut;
@@ -99,7 +100,7 @@ impl Query {
             let has_news = !mail.notices.is_empty() || !mail.is_complete;
             if mailbox.is_closed() {
                 if !has_news {
-                    *cursor = mail.cursor;
+                    *cursor = Cow::Owned(mail.cursor);
                 }
                 return Ok(None);
             }
@@ -130,7 +131,7 @@ impl Query {
             if mail.cursor.since != cursor.since {
                 since = live.watch(live.view.at(&mail.cursor.since))?.cut;
             }
-            *cursor = mail.cursor;
+            *cursor = Cow::Owned(mail.cursor);
             let next_look =
                 if cursor.heard.is_empty() { deadline } else { deadline.min(Instant::now() + PASSING) };
             timeout_at(next_look, bell.rung()).await.ok();

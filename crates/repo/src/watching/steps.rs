@@ -4,12 +4,19 @@ use ogv_core::{Cut, Position, Result, Token};
 
 use crate::Snapshot;
 
-/// One step has at most so many packs of any node. A busy one writes them in a quarter of a minute.
-const STEP_PACKS: u64 = 2048;
+/// A step has this part of the packs that it lacks of a node. Each costs the nodes more the older it is, so many small
+/// ones would cost far more in all.
+const STEP_SHARE: u64 = 8;
+/// But at least and at most so many. A busy node writes the first in a few seconds.
+const STEP_PACKS: [u64; 2] = [512, 16_384];
 
 /// Of each stream that has more than a step between two cuts, the last pack of that step.
 fn ends_of_step(since: &Cut, now: &Cut) -> Vec<Position> {
-    let end = |last: Position| Position { number: since.get(last.stream) + STEP_PACKS, ..last };
+    let end = |last: Position| {
+        let had = since.get(last.stream);
+        let step = (last.number.saturating_sub(had) / STEP_SHARE).clamp(STEP_PACKS[0], STEP_PACKS[1]);
+        Position { number: had + step, ..last }
+    };
     now.iter().filter_map(|last| Some(end(last)).filter(|end| end.number < last.number)).collect()
 }
 

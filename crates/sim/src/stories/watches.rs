@@ -128,7 +128,7 @@ fn a_watcher_asks_one_node_and_is_told_without_a_look_at_the_past() {
 fn a_watch_of_a_scope_that_is_far_behind_goes_on_in_steps() {
     let mut scene = Scene::on(3);
     let (client, since, mut landed) = (scene.writer.clone(), scene.writer.token(), Vec::new());
-    for number in 0..2100 {
+    for number in 0..530 {
         let client = client.clone();
         landed.push(
             scene.world.wait(1, async move { Ok(client.land(creating(&format!("{number}")), "").await?.op) }),

@@ -242,8 +242,11 @@ impl Conflicts {
         );
         let own = before.into_iter().filter(|(_, party)| is_meant(party.edit.author));
         moves.extend(own.filter_map(|(seat, party)| moved(seat, Some(party), None)));
+        let mut released = Vec::new();
         // Only an author is told of those, and it takes a replay to find them.
-        let mut released = if grants.is_empty() { Vec::new() } else { self.released(ix, [since, now])? };
+        for kind in TrackKind::BOTH.into_iter().filter(|_| !grants.is_empty()) {
+            released.extend(self.released(ix, kind, [since, now])?);
+        }
         released.retain(|edit| is_meant(edit.author));
         let mut notices =
             self.tell_of(self.files.get(ix).id, &seen, moves, settlements, &BTreeMap::new(), released)?;
@@ -252,13 +255,10 @@ impl Conflicts {
     }
 
     /// The edits that ceased to wait on a track at some pack between two cuts.
-    pub(super) fn released(&self, ix: FileIx, cuts: [&Snapshot; 2]) -> Result<Vec<Source>> {
-        let (file, mut released) = (self.files.get(ix), Vec::new());
-        for kind in TrackKind::BOTH {
-            let at_hand = |tick| self.contents.version_until(ix, tick).filter(|_| kind == TrackKind::Content);
-            released.extend(self.chains.released(file.track(ix, kind), file.chain(kind), cuts, at_hand)?);
-        }
-        Ok(released)
+    pub(super) fn released(&self, ix: FileIx, kind: TrackKind, cuts: [&Snapshot; 2]) -> Result<Vec<Source>> {
+        let at_hand = |tick| self.contents.version_until(ix, tick).filter(|_| kind == TrackKind::Content);
+        let file = self.files.get(ix);
+        self.chains.released(file.track(ix, kind), file.chain(kind), cuts, at_hand)
     }
 
     /// Whether a file is known to have no news, without loading its content. A large move has a great many such.

@@ -30,6 +30,8 @@ pub struct Listed {
 pub struct State {
     /// By shard: all that has happened after this tick has its notices.
     pub begun: Vec<Tick>,
+    /// Whether that has changed since the last commit.
+    pub is_unsaved: bool,
     /// When each addressee's last notice was made, if the view has made any since it was opened.
     lasts: FxHashMap<u32, Tick>,
 }
@@ -43,7 +45,11 @@ pub struct Stored {
 impl Stored {
     pub fn new(storage: Arc<Storage>, mut begun: Vec<Tick>, opened: Tick) -> Self {
         begun.resize(Shard::COUNT, 0);
-        Self { storage, opened, state: Mutex::new(State { begun, lasts: FxHashMap::default() }) }
+        Self {
+            storage,
+            opened,
+            state: Mutex::new(State { begun, is_unsaved: false, lasts: FxHashMap::default() }),
+        }
     }
 
     /// Nothing is added while this is held, so a commit has no row without its notice.
@@ -61,8 +67,10 @@ impl Stored {
     }
 
     pub fn begin(&self, shards: ShardSet, after: Tick) {
-        let begun = &mut self.state.lock().begun;
-        shards.iter().for_each(|shard| begun[usize::from(shard.0)] = after);
+        let state = &mut *self.state.lock();
+        for shard in shards.iter() {
+            (state.begun[usize::from(shard.0)], state.is_unsaved) = (after, true);
+        }
     }
 
     /// `None` if they are postponed.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use ogv_core::{ConflictId, Cut, EditId, Position, Result, Shard, Source, TrackKind};
+use ogv_core::{ConflictId, Cut, EditId, Position, Result, Role, Shard, Source, TrackKind};
 use ogv_reduce::Settlement;
 
 use super::index::Move;
@@ -75,10 +75,20 @@ impl Conflicts {
                 packs.extend(Some(link?.pack).filter(|pack| pack.tick <= made));
             }
         }
-        let is_cheap = is_first || seen.track(TrackKind::Content).0.weight() <= STEPPED_WEIGHT;
-        let has_several = packs.len() <= STEPPED_LINKS && packs.iter().any(|it| *it != packs[0]);
-        if is_cheap && has_several && has_new_hold(&moves, &settlements) {
-            released.extend(self.released(ix, [&self.timeline.at_tick(after)?, &seen.snapshot])?);
+        if packs.len() <= STEPPED_LINKS && has_new_hold(&moves, &settlements) {
+            for kind in TrackKind::BOTH {
+                let is_cheap = is_first || seen.track(kind).0.weight() <= STEPPED_WEIGHT;
+                if is_cheap
+                    && packs.iter().any(|it| *it != packs[0])
+                    && self.may_have_raced(ix, kind, after)?
+                {
+                    released.extend(self.released(
+                        ix,
+                        kind,
+                        [&self.timeline.at_tick(after)?, &seen.snapshot],
+                    )?);
+                }
+            }
         }
         // A contest over a path can begin or end by another file's pack.
         let firsts = match packs.is_empty() || moves.iter().any(|((track, _), ..)| track.is_none()) {
@@ -91,6 +101,20 @@ impl Conflicts {
         let mut latest = self.notices.lock();
         notices.into_iter().for_each(|notice| latest.push(notice, firsts.clone(), &seen.snapshot));
         Ok(())
+    }
+
+    /// Whether two packs after a tick have unclaimed edits or holds for a track. It takes one to hold an edit, and another
+    /// to release it.
+    fn may_have_raced(&self, ix: FileIx, kind: TrackKind, after: Tick) -> Result<bool> {
+        let (file, mut packs) = (self.files.get(ix), BTreeSet::new());
+        let mut decoder = self.chains.decoder(file.track(ix, kind));
+        for link in self.chains.links_after(file.track(ix, kind), *file.chain(kind), after) {
+            let link = link?;
+            if matches!(decoder.head(&link)?.0.role, Role::Edits | Role::Hold(_)) {
+                packs.insert(link.pack);
+            }
+        }
+        Ok(packs.len() > 1)
     }
 
     /// Of each stream, the first pack of `cut` that was applied `after` a tick.

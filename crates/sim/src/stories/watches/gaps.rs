@@ -153,8 +153,8 @@ fn a_watcher_needs_no_replay_when_every_node_has_restarted() {
     // Before the views' next commit, and after it.
     for wait in [0, 11_000] {
         let mut scene = Scene::unwatched();
-        scene.world.run_for(11_000);
         let old = scene.hold_edits();
+        scene.world.run_for(11_000);
         let since = scene.writer.token();
         let missed = scene.hold_edits();
         scene.world.run_for(wait);

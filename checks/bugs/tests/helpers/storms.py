@@ -4,6 +4,7 @@ Beside it, an agent in each region has an edit held twice a second, and notes wh
 """
 
 import collections
+import itertools
 import re
 import urllib.request
 
@@ -84,7 +85,7 @@ class Storm:
         """Call it once the trigger has ended."""
         ended = int(time.time() - self.start) + 1
         counts = [self.at(second) or calls(self.c) for second in range(ended, ended + GRACE + LOOK + 1, LOOK)]
-        for n, step in enumerate(after - before for before, after in zip(counts, counts[1:])):
+        for n, step in enumerate(after - before for before, after in itertools.pairwise(counts)):
             print(f"{LOOK * n:3} s after:", *(f"{it} {of(step, it)}" for it in ("catch_up", "replays")))
         for it in self.witnesses:
             it.is_over = True
@@ -106,7 +107,7 @@ class Storm:
         late = sum(heard[0] > when + PATIENCE for heard, when in held if heard and when > self.start + ended + GRACE)
         verdict(
             after[0] > 0.85 * before[0] and sum(asked.values()) < 50 and not (replays or lost or twice or late),
-            "%.0f landed a second before, with a p99 of %.0f ms." % before,
+            "{:.0f} landed a second before, with a p99 of {:.0f} ms.".format(*before),
             f"From {GRACE} s after the trigger's end, %.0f with %.0f ms," % after,
             f"and in {LOOK} s watchers made these calls to catch up: {asked}. The nodes made {replays} replays.",
             f"Of {len(held)} held edits, {lost} were never told, {twice} twice, and {late} of the last ones late.",

@@ -230,9 +230,10 @@ fn play_all(kind: Kind, usual: u64) -> Counts {
 fn keeps_on_main_leave_whole_functions_and_are_seldom_refused() {
     let counts = play_all(Kind { on_branch: false, has_moves: false }, 200);
     assert!(counts.keeps > 200 && counts.refused * 100 <= counts.keeps, "{counts:?}");
-    // A search of a rival's log asks every node of a region.
+    // A search of a log would ask every node of a region.
     let all = counts.calls.values().sum::<usize>();
-    assert!(counts.calls["log"] <= counts.keeps && 2 * all <= 7 * counts.keeps, "{counts:?}");
+    assert!(!counts.calls.contains_key("log") && counts.calls["around"] <= counts.keeps, "{counts:?}");
+    assert!(2 * all <= 5 * counts.keeps, "{counts:?}");
 }
 
 #[test]

@@ -25,14 +25,9 @@ use crate::predict::items;
 use crate::text::line::{Line, is_worded};
 use crate::{Case, Draft, Findings};
 
-/// The other end is sought in so many of the author's changes before this one, and as many after it.
-/// With 8, reading them took a third of the nodes' time under the benchmark's peak.
-pub const NEAREST_CHANGES: usize = 4;
-/// The same for the works of one branch, which are at hand.
+/// On a branch, the other end is sought in so many of the author's works before this one, and as many after it.
 pub const NEAREST_WORKS: usize = 8;
-/// A change to more files than this is not read for that.
-pub const MOST_FILES: usize = 32;
-/// Nor are the changes around more than so many edits of one conflict.
+/// The changes around more than so many edits of one conflict are not read.
 pub const MOST_ENDS: usize = 8;
 
 /// An edit that may have made one end of a move.

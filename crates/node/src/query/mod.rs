@@ -1,6 +1,7 @@
 //! The answers to reads, from this node's views and stores or from others'.
 
 mod answer;
+mod around;
 mod ask;
 mod bounds;
 mod branches;

@@ -2,12 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ogv_core::api::MOST_FILES_NEARBY;
 use ogv_core::{Edit, FileView, OpId, Piece, Result, Signed, split_lines};
 use ogv_edit::branch::{Branch, WorkEdit};
 use ogv_edit::predict::items;
-use ogv_edit::{
-    Draft, MOST_ENDS, MOST_FILES, NEAREST_WORKS, Step, Work, edits_since, may_cut_or_paste, work_of,
-};
+use ogv_edit::{Draft, MOST_ENDS, NEAREST_WORKS, Step, Work, edits_since, may_cut_or_paste, work_of};
 
 use super::conflicts::Contest;
 use crate::Snapshot;
@@ -118,7 +117,7 @@ impl Snapshot {
             let at = own.iter().position(|it| it.id == end.id.op).unwrap_or_default();
             let near = own[at.saturating_sub(NEAREST_WORKS)..own.len().min(at + NEAREST_WORKS + 1)].iter();
             let near = near.filter(|it| it.id != end.id.op).map(|it| Vec::from_iter(branch.change_of(it)));
-            let mut near = Vec::from_iter(near.filter(|it| it.len() <= MOST_FILES).flatten());
+            let mut near = Vec::from_iter(near.filter(|it| it.len() <= MOST_FILES_NEARBY).flatten());
             if near.iter().any(|it| contest.is_elsewhere(it)) {
                 let step = self.steps_of_work(branch, vec![end]).await?.remove(0);
                 let wanted = step.other_ends(near.iter().map(|it| (it.id, it.edit)).collect());

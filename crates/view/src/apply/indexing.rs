@@ -7,7 +7,7 @@ use ogv_core::api::LogCursor;
 use ogv_core::{OpId, Result};
 
 use super::lane::Worker;
-use crate::history::{History, Lands, Rows, Work};
+use crate::history::{History, Lands, Made, Rows, Work};
 use crate::operations::Operations;
 use crate::slice::Sighting;
 use crate::storage::FileIx;
@@ -24,6 +24,7 @@ pub enum Indexing {
     /// What follows is in this pack.
     Pack(Applied, Dated),
     Operation(Sighting),
+    Made(Made),
     /// The operation at this place in its pack is in a file's log. If that is news, its author has done `work` there.
     InLog {
         ix: FileIx,
@@ -61,6 +62,7 @@ impl Worker for Indexer {
                     history.add_operation(&sighting, at(sighting.place), rows);
                 }
             }
+            Indexing::Made(made) => history.add_change(at(made.place), made),
             Indexing::InLog { ix, op, stamp, place, work } => {
                 if let (true, Some((work, author))) =
                     (history.add_patch(ix, (op, stamp), at(place), rows), work)

@@ -5,6 +5,7 @@
 //!
 //! A search by date goes by stamps. So operations whose stamps are far from their packs' times have terms of their own.
 
+mod around;
 mod landings;
 
 use std::cmp::Reverse;
@@ -12,6 +13,8 @@ use std::collections::{BTreeSet, BinaryHeap};
 use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 
+pub(crate) use around::Made;
+pub use around::Nearby;
 use landings::Copies;
 pub use landings::{Lands, Rows};
 use ogv_core::api::{COMMIT_LABEL, LogCursor, LogFilter, ON_TIME, indexed_value};

@@ -6,6 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+/// The label of every undo, by which the log finds them.
+pub const UNDO_KIND: (&str, &str) = ("ogv.kind", "undo");
+
 use crate::branch::{Branch, Merging, Protect};
 use crate::edit::{Form, each};
 use crate::{

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{About, Draft, Outgoing, Signer};
 
-/// The label of every undo, by which the log finds them.
-pub const UNDO_KIND: (&str, &str) = ("ogv.kind", "undo");
+pub use ogv_core::UNDO_KIND;
+
 /// The label whose value is the id of an undo's first [`TargetPage`].
 pub const TARGETS_LABEL: &str = "ogv.targets";
 

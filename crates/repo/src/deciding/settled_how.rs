@@ -94,7 +94,9 @@ impl Snapshot {
         };
         let edited = self.by_id(files.iter().flat_map(settled).map(|(edit, _)| edit.op).collect()).await?;
         let Some(first) = edited.values().map(|signed| signed.op.stamp).min() else { return Ok(Vec::new()) };
-        let (undos, mut decisions, mut open) = (self.undos_since(first).await?, BTreeMap::new(), Vec::new());
+        let decided = files.iter().filter(|it| !settled(it).is_empty()).map(|it| it.view.file).collect();
+        let (undos, mut decisions, mut open) =
+            (self.undos_in(&decided, first).await?, BTreeMap::new(), Vec::new());
         let asked = BTreeSet::from_iter(files.iter().map(|file| file.view.file));
         for outcome in files {
             for (id, fate) in settled(outcome) {

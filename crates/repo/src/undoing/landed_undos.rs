@@ -3,23 +3,48 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
-use ogv_core::api::{By, LogFilter, OpKind, Summary};
-use ogv_core::{OpId, Result};
+use futures::future::try_join_all;
+use ogv_core::api::{Answer, By, Call, LogFilter, OpKind, Query, Reply, Summary};
+use ogv_core::{FileId, OpId, Result};
 use ogv_edit::{SavedUndo, TARGETS_LABEL, TargetPage, UNDO_KIND, Undos};
 
-use crate::Snapshot;
+use crate::{Snapshot, wrong_reply};
 
 /// An undo that came after an operation may have a stamp this much lower, in milliseconds.
 const SKEW: u64 = 3_600_000;
 
+/// The nodes of so many files are asked whether those have had any.
+const FEW_FILES: usize = 8;
+
 impl Snapshot {
+    /// As [`Snapshot::undos_since`], but it may leave out those that have edited none of `files`. As a rule none has, and
+    /// that takes no search, which would ask every view.
+    pub(crate) async fn undos_in(&self, files: &BTreeSet<FileId>, stamp: u64) -> Result<Undos> {
+        let has_one = async |file: &FileId| match self.call(Call::Query(Query::LastUndo(*file))).await?.reply
+        {
+            Reply::Answer(Answer::LastUndo(last)) => {
+                Ok(last.is_some_and(|it| it >= self.earliest_after(stamp)))
+            }
+            _ => Err(wrong_reply()),
+        };
+        match files.len() > FEW_FILES
+            || try_join_all(Vec::from_iter(files.iter().map(has_one))).await?.contains(&true)
+        {
+            true => self.undos_since(stamp).await,
+            false => Ok(Undos::new([])),
+        }
+    }
+
+    /// The least stamp of an undo that has come after an operation with this one. One that is far in the future says nothing.
+    fn earliest_after(&self, stamp: u64) -> u64 {
+        Some(stamp.saturating_sub(SKEW)).filter(|it| *it <= self.cluster().now()).unwrap_or(0)
+    }
+
     /// The undos that may have come after an operation with this stamp. Those of version 0.2 list no targets.
     pub(crate) async fn undos_since(&self, stamp: u64) -> Result<Undos> {
-        // One that is far in the future says nothing.
-        let stamp = if stamp.saturating_sub(SKEW) > self.cluster().now() { 0 } else { stamp };
         let labels = BTreeMap::from([(UNDO_KIND.0.into(), UNDO_KIND.1.into())]);
         let filter =
-            LogFilter { labels, stamps: Some(stamp.saturating_sub(SKEW)..u64::MAX), ..LogFilter::default() };
+            LogFilter { labels, stamps: Some(self.earliest_after(stamp)..u64::MAX), ..LogFilter::default() };
         let (mut found, mut parents) = (BTreeMap::<_, SavedUndo>::new(), BTreeSet::new());
         let mut log = self.indexed(filter);
         let mut carried = BTreeSet::new();

@@ -7,6 +7,7 @@
 
 mod around;
 mod landings;
+mod undos;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
@@ -20,6 +21,7 @@ pub use landings::{Lands, Rows};
 use ogv_core::api::{COMMIT_LABEL, LogCursor, LogFilter, ON_TIME, indexed_value};
 use ogv_core::{Cut, Hash, OpId, Position, Result, TrackKind, codec};
 use smallvec::SmallVec;
+pub(crate) use undos::undone_in;
 
 use crate::chain::Chains;
 use crate::files::Files;

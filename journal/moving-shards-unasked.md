@@ -37,3 +37,13 @@ With hosts that change every ten minutes, a fixed bound of 45% moved shards abou
 ## What is not known
 
 The model does not charge for a move. A node that is busy with the hot file alone has nothing left to shed, so a slow host there still holds up its region.
+
+## Relief is gone
+
+In 0.7 no shard moves for load. In [the last full runs](the-last-full-runs.md) a move took 3 to 10 cores for a minute or two, on a cluster that was behind already, and it came 30 s or more after the need.
+Its measure was wrong too: a starved node uses least of the processor, and a tester had one given twice its share. Clients now [leave a slow node](comparing-lines.md) within a second, which costs no history.
+
+We weighed keeping relief with the door's wait as its measure. That mends the choice of node, and not the cost, which grows with the history. The last commit with relief is `37ac4b1c`.
+What is lost is that a hot file's node was lightened early, when that is cheap. An admin can still name the file.
+
+A node that was replaced now [gets its share back](bugs/short-stall-leaves-no-node-without-shards.md). To remember that in the balancer would have been simpler than a note in the layout, but any restart would forget it.

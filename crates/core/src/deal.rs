@@ -22,6 +22,7 @@ impl Layout {
 
     /// The same, with none for the `spared`, and fewer others for the nodes of the `hot` shards.
     pub fn spread_shards_with(&mut self, spared: &[NodeId], hot: &BTreeSet<Shard>) {
+        self.set_owed_shards(&BTreeSet::new());
         spared.iter().for_each(|id| self.nodes[usize::from(id.0)].shards = ShardSet::default());
         for (index, region) in (0..).zip(self.regions()) {
             let ids = Vec::from_iter(self.in_region(&region).filter(|id| !spared.contains(id)));

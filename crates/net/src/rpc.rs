@@ -13,7 +13,7 @@ use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
 use crate::activity::Activity;
-use crate::tuning::{CALL_QUEUE, FEW_CALLS, PING_SPACING, TICK};
+use crate::tuning::{CALL_QUEUE, FEW_CALLS, TICK};
 use crate::{Connection, Receiver, Sender, closed, pause_until};
 
 /// The most that a call or its answer may hold.
@@ -49,6 +49,8 @@ struct Calls {
     answered: u64,
     /// Whether the other end sends signs of life only when it is pinged.
     must_ping: bool,
+    /// When the last message came.
+    heard: Option<Instant>,
     /// The last ping, unless something has come since.
     pinged: Option<Instant>,
     /// The first such ping, and the signs of life until then.
@@ -121,10 +123,17 @@ impl Rpc {
         self.0.calls.lock().must_ping = true;
     }
 
-    /// Asks for a sign of life. The other end gives one as soon as it reads this, however busy its calls are.
-    pub fn ping(&self) {
+    /// For how long no whole message has come.
+    pub fn quiet(&self) -> Duration {
+        self.0.calls.lock().heard.map_or(Duration::MAX, |last| last.elapsed())
+    }
+
+    /// Asks for a sign of life, if the connection has been `quiet` for so long. The other end gives one as soon as it reads
+    /// this, however busy its calls are. All the calls that wait share one ping.
+    pub fn ping(&self, quiet: Duration) {
         let mut calls = self.0.calls.lock();
-        if calls.pinged.is_none_or(|last| last.elapsed() >= PING_SPACING) {
+        let is_older = |time: Option<Instant>, age| time.is_none_or(|it| it.elapsed() >= age);
+        if is_older(calls.heard, quiet) && is_older(calls.pinged, TICK) {
             let (now, signs) = (Instant::now(), self.signs_of_life());
             calls.pinged = Some(now);
             calls.doubted = calls.doubted.filter(|(_, before)| *before == signs).or(Some((now, signs)));
@@ -269,7 +278,7 @@ async fn read_answers(mut receiver: Receiver, calls: &Mutex<Calls>) -> Option<()
         let caller = {
             let mut calls = calls.lock();
             calls.answered += u64::from(number != HEARTBEAT);
-            calls.pinged = None;
+            (calls.pinged, calls.heard) = (None, Some(Instant::now()));
             calls.waiting.remove(&number)
         };
         if let Some(caller) = caller {

@@ -21,8 +21,6 @@ pub const HANDSHAKE: Duration = Duration::from_secs(10);
 
 /// The time between two heartbeats. A connection is silent once it has missed three.
 pub const TICK: Duration = Duration::from_millis(250);
-/// Calls that ask for a sign of life within this long of each other share one ping.
-pub const PING_SPACING: Duration = Duration::from_millis(10);
 /// Calls that wait to be written. Further callers wait their turn.
 pub const CALL_QUEUE: usize = 1024;
 /// With no more other calls in flight than this, such as a watch, a message does not wait for company.
@@ -31,6 +29,11 @@ pub const FEW_CALLS: usize = 2;
 pub const HEDGE_DELAY: Duration = Duration::from_millis(200);
 /// How much longer a call is left to a node that shows life, if overload explains why it is late.
 pub const OVERLOAD_PATIENCE: Duration = Duration::from_secs(8);
+
+/// So many calls earn a second copy of one, and so many copies may be saved up. With none left, one may go this often.
+pub const CALLS_PER_COPY: u32 = 20;
+pub const SAVED_COPIES: u32 = 200;
+pub const FREE_COPY: Duration = Duration::from_secs(2);
 
 /// How long calls fail at once after a failure to connect.
 pub const BACK_OFF: Duration = Duration::from_millis(100);

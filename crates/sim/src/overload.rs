@@ -19,17 +19,11 @@ const RUNS: u32 = 5;
 const STAND: Time = 60;
 
 impl World {
-    /// Whatever other faults are in force stay so.
-    pub fn perhaps_overload(&mut self, keys: &[PublicKey]) {
-        let mut rng = StdRng::seed_from_u64(!self.layout().cluster.0);
-        let id = NodeId(rng.gen_range(0..self.machines.len() as u16));
-        let Some(process) = self.process(id).filter(|it| !it.is_paused && rng.gen_ratio(1, RUNS)) else {
-            return;
-        };
+    /// So many callers at node `id` that never pause, until the result is dropped. The `others` make calls that never wait
+    /// at the door. Those fill the window as a flood of writes does, so that writes have to wait too.
+    pub fn crowd(&mut self, id: NodeId, keys: &[PublicKey], readers: usize, others: usize) -> JoinSet<()> {
+        let (process, mut crowd) = (self.process(id).expect("it runs"), JoinSet::new());
         let node = process.node.clone().expect("a node's process has it");
-        // Calls that never wait at the door fill the window as a flood of writes does, so that writes have to wait too.
-        let (readers, others, mut crowd) =
-            (rng.gen_range(40..200), [0, 40][rng.gen_range(0..2)], JoinSet::new());
         for (caller, &key) in (0..readers + others).zip(keys.iter().cycle()) {
             let read = Call::read(Target::Path("nowhere".into()), Wanted::default());
             let (node, call) = (node.clone(), if caller < readers { read } else { Call::Latest });
@@ -42,14 +36,33 @@ impl World {
             };
             crowd.spawn_on(calling, process.runtime.handle());
         }
-        let end = self.now + rng.gen_range(2000..5000);
-        self.tell(format!("node {} is overloaded by {readers} readers and {others} others", id.0));
+        crowd
+    }
+
+    /// For some `time`, these nodes run for one step, and then `stand`.
+    pub fn stutter(&mut self, nodes: &[NodeId], stand: Time, time: Time) {
+        let end = self.now + time;
         while self.now < end {
-            for (is_paused, time) in [(true, STAND), (false, self.step)] {
-                self.process(id).into_iter().for_each(|process| process.is_paused = is_paused);
+            for (is_paused, time) in [(true, stand), (false, self.step)] {
+                for &id in nodes {
+                    self.process(id).into_iter().for_each(|process| process.is_paused = is_paused);
+                }
                 self.run_for(time);
             }
         }
+    }
+
+    /// Whatever other faults are in force stay so.
+    pub fn perhaps_overload(&mut self, keys: &[PublicKey]) {
+        let mut rng = StdRng::seed_from_u64(!self.layout().cluster.0);
+        let id = NodeId(rng.gen_range(0..self.machines.len() as u16));
+        if self.process(id).is_none_or(|it| it.is_paused || !rng.gen_ratio(1, RUNS)) {
+            return;
+        }
+        let (readers, others) = (rng.gen_range(40..200), [0, 40][rng.gen_range(0..2)]);
+        let _crowd = self.crowd(id, keys, readers, others);
+        self.tell(format!("node {} is overloaded by {readers} readers and {others} others", id.0));
+        self.stutter(&[id], STAND, rng.gen_range(2000..5000));
         let metric = |name: &str| self.status(id).map_or(0.0, |status| status.metrics[name]);
         let (has_window, put_off) = (metric("admission_window") > 0.0, metric("overloads_total"));
         let counts = &mut self.history.lock().counts;

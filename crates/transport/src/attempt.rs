@@ -40,12 +40,16 @@ impl Errand<'_> {
         let outcome = line
             .call(&rpc, &client.session.bearer, attempt, self.chain, member.spacing(), &retry.alarm)
             .await;
-        self.take_in(
-            retry.copies.end(outcome, self.plan.bytes_saved.is_some(), attempt.is_repeat),
-            to,
-            attempt,
-            sent,
-        )
+        let outcome = retry.copies.end(outcome, self.plan.bytes_saved.is_some(), attempt.is_repeat);
+        let outcome = self.take_in(outcome, to, attempt, sent);
+        // A node that is down, or sends its clients away while it catches up, is left free of charge.
+        let is_away =
+            |it: &Error| it.code == Code::Unavailable && (attempt.approach.has_choice || rpc.is_closed());
+        let has_cost = outcome.as_ref().is_err_and(|it| it.retryable() && !is_away(it));
+        if has_cost && !client.cluster.0.hedges.spend(Instant::now()) {
+            retry.exceed_budget();
+        }
+        outcome
     }
 
     fn take_in(
@@ -55,18 +59,13 @@ impl Errand<'_> {
         attempt: Attempt,
         sent: Instant,
     ) -> Result<Answers> {
-        let &Self { client, chain, plan, retry } = self;
+        let &Self { client, chain, plan, .. } = self;
         match &outcome {
             Ok(answers) => peer.load.hear(&answers.news, admission_delay(answers).is_some()),
             Err(error) if error.code == Code::Overloaded => peer.load.note_refusal(),
             Err(_) => {}
         }
         let outcome = outcome.and_then(unless_all_must_retry);
-        // A node that is down says nothing of the load, whatever it last said.
-        let has_cost = outcome.as_ref().is_err_and(|it| it.retryable() && it.code != Code::Unavailable);
-        if has_cost && peer.load.is_overloaded() && !client.cluster.0.hedges.spend() {
-            retry.exceed_budget();
-        }
         let health = if plan.bytes_saved.is_some() { &peer.writes } else { &peer.reads };
         match &outcome {
             Err(error) if error.code == Code::NoMajority => peer.writes.suspect(),

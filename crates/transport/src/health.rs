@@ -1,6 +1,5 @@
 //! What a client has lately seen of a node.
 
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use ogv_net::Pulse;
@@ -108,30 +107,5 @@ impl Health {
     /// How long it has answered nothing, as far as the calls since `asked` tell.
     pub(crate) fn silence(&self, asked: Instant) -> Duration {
         self.0.lock().answered.map_or(asked, |answered| answered.max(asked)).elapsed()
-    }
-}
-
-/// Keeps hedges against nodes that are slow but answering, and quick retries at overloaded ones, to one call in twenty,
-/// as more would turn an overload into a collapse. Hedges against silent nodes are free.
-pub(crate) struct HedgeBudget(AtomicU32);
-
-impl HedgeBudget {
-    const PRICE: u32 = 20;
-    const FULL: u32 = 200 * Self::PRICE;
-
-    pub(crate) fn earn(&self) {
-        if self.0.load(Relaxed) < Self::FULL {
-            self.0.fetch_add(1, Relaxed);
-        }
-    }
-
-    pub(crate) fn spend(&self) -> bool {
-        self.0.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(Self::PRICE)).is_ok()
-    }
-}
-
-impl Default for HedgeBudget {
-    fn default() -> Self {
-        Self(Self::FULL.into())
     }
 }

@@ -6,7 +6,7 @@ use ogv_core::api::News;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::tuning::{OVERLOAD_MEMORY, PUSH_MEMORY, QUEUE_PATIENCE, REPULSION_MEMORY};
+use crate::tuning::{OVERLOAD_MEMORY, PRESSURE_MEMORY, QUEUE_PATIENCE};
 
 #[derive(Default)]
 pub(crate) struct Load(Mutex<Said>);
@@ -43,20 +43,9 @@ impl Load {
         if believed.is_zero() { believed } else { believed.min(most()) }
     }
 
-    /// The share of its own clients that should leave it. That fades quickly, as those who have left hear no more from it.
-    pub(crate) fn push(&self) -> f64 {
-        self.faded(PUSH_MEMORY)
-    }
-
-    /// By how much less of another node's clients should come to it. That fades slowly, so few move if all are overloaded.
-    pub(crate) fn repulsion(&self) -> f64 {
-        self.faded(REPULSION_MEMORY)
-    }
-
-    fn faded(&self, memory: Duration) -> f64 {
-        self.0
-            .lock()
-            .pressure
-            .map_or(0.0, |(said, at)| (said - at.elapsed().div_duration_f64(memory)).max(0.0))
+    /// The share of its clients that should leave it. That fades, as those who have left hear no more from it.
+    pub(crate) fn pressure(&self) -> f64 {
+        let faded = |(said, at): (f64, Instant)| said - at.elapsed().div_duration_f64(PRESSURE_MEMORY);
+        self.0.lock().pressure.map_or(0.0, faded).max(0.0)
     }
 }

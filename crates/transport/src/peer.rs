@@ -150,7 +150,7 @@ impl Line {
             let answer = loop {
                 match alarm.before(Instant::now() + between_pings, call.as_mut()).await {
                     Some(answer) => break answer?,
-                    None => rpc.ping(),
+                    None => rpc.ping(between_pings),
                 }
             };
             let answers: Answers = codec::decode::<Result<_>>(&answer)??;

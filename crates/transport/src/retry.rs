@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::alarm::Alarm;
-use crate::tuning::{GRANT_TRAVEL, TRANSFER_GAP};
+use crate::tuning::{GRANT_TRAVEL, LONG_DELAY, TRANSFER_GAP};
 
 /// The first and the longest pause between two rounds, on average.
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
@@ -27,7 +27,7 @@ pub(crate) struct Retry {
     pub(crate) copies: Copies,
     /// For the work that is [bound](Self::bound).
     pub(crate) alarm: Alarm,
-    /// An overloaded node has failed it in this round, and the process has no quick retries left.
+    /// A node has refused it in this round, and the process has no quick retries left.
     is_over_budget: AtomicBool,
 }
 
@@ -245,11 +245,11 @@ impl Retry {
     pub(crate) async fn pause(&mut self, error: Error, chance: f64) -> Result<()> {
         // Those who never give up would keep an overloaded node so, if they did not ask less and less often.
         let long = (self.timeout / PAUSES_PER_TIMEOUT).clamp(PAUSE, OVERLOAD_PAUSE);
-        let (first, longest) = match error.code {
-            _ if self.is_over_budget.swap(false, Relaxed) => (PAUSE, long),
-            Code::Overloaded => (FIRST_PAUSE, long),
-            _ => (FIRST_PAUSE, PAUSE),
+        let (first, longest) = match self.is_over_budget.swap(false, Relaxed) {
+            true => (PAUSE, long.min(LONG_DELAY)),
+            false => (FIRST_PAUSE, PAUSE),
         };
+        let longest = if error.code == Code::Overloaded { long } else { longest };
         let pause = (first * (1 << self.rounds.min(10))).min(longest).mul_f64(0.5 + chance);
         let patience = match error.code {
             Code::UnknownKey => self.timeout.min(GRANT_TRAVEL),

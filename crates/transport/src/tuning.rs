@@ -8,10 +8,10 @@ pub const LATE: Duration = Duration::from_millis(25);
 pub const FIRST_GUESS: [Duration; 2] = [Duration::from_millis(25), Duration::from_millis(150)];
 /// A node is suspected if it shows no life for at least this long after a ping, and for twice its quick calls' time.
 pub const PING_WAIT: Duration = Duration::from_millis(50);
-/// While a node shows life, it is pinged less and less often, down to this.
+/// While a node answers pings, it gets longer and longer for each, up to this.
 pub const LONGEST_PING_WAIT: Duration = Duration::from_secs(1);
-/// The longest between two pings while a call is unanswered, and while one waits for something to happen.
-pub const CALL_PING: Duration = Duration::from_millis(500);
+/// The longest that a connection is quiet before a ping, while a call is unanswered, and while one waits for something to happen.
+pub const CALL_PING: Duration = Duration::from_millis(750);
 pub const POLL_PING: Duration = Duration::from_secs(5);
 /// The same for an author's watch, of which there may be one for every client.
 pub const WATCH_PING: Duration = Duration::from_secs(10);
@@ -42,9 +42,8 @@ pub const GUEST_PATIENCE: Duration = Duration::from_millis(500);
 /// A read that is made this soon after such a node has answered another belongs with that, up to so many in a row.
 pub const FOLLOWING: Duration = Duration::from_millis(10);
 pub const FOLLOWING_READS: u32 = 7;
-/// A node's highest pressure fades over this long for its own clients, and over this long for those of other nodes.
-pub const PUSH_MEMORY: Duration = Duration::from_secs(5);
-pub const REPULSION_MEMORY: Duration = Duration::from_secs(30);
+/// A node's highest pressure fades over this long.
+pub const PRESSURE_MEMORY: Duration = Duration::from_secs(5);
 /// The largest write whose time says how busy its node is.
 pub const SMALL_WRITE: usize = 16 << 10;
 /// The least time between two fetches of the layout.

@@ -1,17 +1,8 @@
-# Known issue: If nodes stall for a while, one of them can be left with no shards for good. Run `ogv cluster rebalance`. [broken promise]
-"""Harm: broken promise. It is the known issue "The balancer can take all shards from some nodes, and give more to the busiest".
-Promise: operating.md, "What nodes change by themselves": a busy file "gets its node more and more to itself". Under "Faults", a node
-that has frozen only has to be woken, and "a cluster gets around most faults by itself, and they only cost time".
+"""A stall leaves no node without shards, and gives none to the node with the busy file.
 
-Steps: three regions of four nodes. Agents edit one file without a pause, so its node is the busiest in east. One other node in each
+Three regions have four nodes each. Agents edit one file without a pause, so its node is the busiest in east. One other node in each
 region stalls for about 30 s, as in an overload or a slow boot. The three have about 4 of the 256 shards in common. They then go on.
-Wrong: east's stalled node has lost all 64 of its shards, and stays without any although it is `ready`. A third of them went to the
-node with the busy file.
-Right: within 40 s every node that is ready has shards, and the busiest has no more than before.
-
-Cause: crates/node/src/health/balance.rs. `replace_last` calls `replace`, which gives away all of a node's shards, and not just those
-that have no node. `replace` deals them in equal parts to up to three nodes, whatever their load. `candidates` takes a node with no
-shards for a drained one, so nothing gives any back. In balancer.rs, `look` counts an answer that takes over 2 s as silence.
+Within 40 s every node that is ready must have shards, and the busiest no more than before.
 CONTROL=1 stalls no node."""
 
 import threading

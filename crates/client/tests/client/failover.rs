@@ -293,6 +293,36 @@ async fn an_overloaded_cluster_is_not_sent_everything_twice() {
     assert!(sent < 11_500, "10,000 calls were sent {sent} times");
 }
 
+#[tokio::test(start_paused = true)]
+async fn calls_that_a_node_is_long_late_with_are_not_all_sent_twice() {
+    let (script, client) = Script::start().await;
+    *script.moods.lock() = [Mood::Stalled; 6];
+    // Every node is seen to answer, or it would be taken for dead.
+    let beside = async |turn: u16| {
+        sleep(Duration::from_millis(20) * turn.into()).await;
+        client.on_node(NodeId(turn % 3)).call(Call::Cut).await.unwrap();
+    };
+    let read = async |turn: u64| {
+        sleep(Duration::from_millis(11_000 + 2 * turn)).await;
+        client.call(read_in(0)).await.unwrap();
+    };
+    tokio::join!(biased; join_all((0..1000).map(beside)), join_all((0..2000).map(read)));
+    let sent = script.asked().len() - 1000;
+    assert!(sent < 2400, "2,000 calls were sent {sent} times");
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_that_every_node_refuses_are_soon_sent_seldom_whatever_the_reason() {
+    for code in [Code::Behind, Code::Unavailable] {
+        let (script, client) = Script::start().await;
+        *script.moods.lock() = [Mood::Refusing(code); 6];
+        let client = client.on_node(NodeId(4));
+        assert!(join_all((0..1000).map(|_| client.call(read_in(255)))).await.iter().all(Result::is_err));
+        let sent = script.asked().len();
+        assert!(sent < 18_000, "{sent} were sent after {code:?}");
+    }
+}
+
 /// How many of 1,000 clients of node 1 ask each region, once they have heard these pressures.
 async fn clients_by_region(placement: Placement, pressures: [u8; 3]) -> [usize; 3] {
     let (script, client) = Script::placed(placement).await;
@@ -325,6 +355,18 @@ async fn clients_leave_a_node_by_how_much_more_pressure_it_has_than_another() {
         );
     }
     assert_eq!(clients_by_region(Placement::Regional, [0, 100, 0]).await, [0, 1000, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_with_no_known_shard_leaves_too() {
+    let (script, client) = Script::start().await;
+    *script.pressures.lock() = [0, 100, 0, 0, 100, 0];
+    for node in 0..6 {
+        client.on_node(NodeId(node)).call(read_in(0)).await.unwrap();
+    }
+    script.asked();
+    client.call(Call::read(Target::Path("unknown".into()), Wanted::default())).await.unwrap();
+    assert!(matches!(script.asked()[..], [node] if node % 3 != 1));
 }
 
 #[tokio::test(start_paused = true)]

@@ -75,6 +75,34 @@ async fn a_slow_call_keeps_its_connection() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn calls_that_wait_share_one_ping_and_a_connection_that_answers_gets_none() {
+    let (near, far) = Connection::pair([0; 32]);
+    far.gate().expect_pings();
+    tokio::spawn(serve(far, echo));
+    let rpc = Rpc::new(near);
+    let keep_pinging = async |call: u64| {
+        sleep(ms(call)).await;
+        for _ in 0..20 {
+            rpc.ping(ms(500));
+            sleep(ms(500)).await;
+        }
+    };
+    rpc.rely_on_pings();
+    join_all((0..500).map(keep_pinging)).await;
+    let pongs = rpc.signs_of_life();
+    assert!((20..=21).contains(&pongs), "{pongs}");
+    let answering = async {
+        for _ in 0..110 {
+            rpc.call("100".into()).await.unwrap();
+        }
+    };
+    rpc.call("0".into()).await.unwrap();
+    let before = rpc.signs_of_life();
+    tokio::join!(biased; answering, join_all((0..500).map(keep_pinging)));
+    assert_eq!(rpc.signs_of_life() - before, 110);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_refused_link_backs_off() {
     let network = Arc::new(Echoes::default());
     let link = Link::new(network.clone(), "down");

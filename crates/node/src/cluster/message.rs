@@ -57,8 +57,8 @@ pub enum PeerCall {
     IsImported(Position),
     /// What the seats of its region know to be saved, once its store has this pack.
     Glance(Position),
-    /// How long new work waits at the node, unless it has room for more.
-    AdmissionDelay,
+    /// How long new work waits at the node, at its door and for its processor.
+    Wait,
     /// It travels by itself: see [`PeerCall::encode`].
     #[serde(skip)]
     Pact(Pact),

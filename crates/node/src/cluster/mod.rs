@@ -3,8 +3,8 @@
 mod agreement;
 mod ask;
 mod ballot;
-mod crowding;
 mod kept;
+mod lines;
 mod membership;
 mod message;
 mod outside;
@@ -17,7 +17,7 @@ mod topology;
 pub use agreement::Agreement;
 pub use ask::{Ask, Collecting, SearchPart};
 pub use ballot::{Mover, Vote};
-pub use crowding::keep_comparing_loads;
+pub use lines::keep_comparing_lines;
 pub use membership::Membership;
 pub use message::{FeedRequest, PeerCall, Question, other_release, reply};
 pub use outside::{give_layout, layout_at};

@@ -14,15 +14,12 @@ use tokio::time::{Instant, sleep_until};
 use crate::feed::feeds::{Feeds, Handed};
 use crate::feed::machine::{Glimpse, Input, Latest, LinkId, Machine, Output, Wait};
 use crate::feed::message::Entrant;
-use crate::feed::parcel::Parcel;
 use crate::feed::routes::Routes;
 use crate::feed::tuning::{FRESH, REVIEW, TIMER_SLACK};
 use crate::feed::wire::{Event, Wire};
 
 /// One link gets no more of the driver's turn, so that the others are heard too.
 const MESSAGES_AT_ONCE: usize = 8;
-/// The pieces of one pack in so many are counted.
-const SAMPLED: u64 = 16;
 
 /// What the rest of the node asks of the driver. Each caller waits for its answer, which bounds the queue.
 pub enum Request {
@@ -230,12 +227,6 @@ impl Driver {
                     self.feeds.followed.lock().iter().filter_map(Weak::upgrade).find(|it| it.id == view);
                 if let Some(view) = found {
                     self.feeds.vitals.relayed_slices.add(batch.parcels.len());
-                    let sample = batch.parcels.iter().filter(|it| it.position.number.is_multiple_of(SAMPLED));
-                    for shard in
-                        sample.flat_map(Parcel::audiences).filter(|&it| view.live.shards.contains(it))
-                    {
-                        *self.feeds.piece_counts.lock().entry(shard).or_default() += 1;
-                    }
                     view.take(batch, false, &self.feeds.losses);
                 }
             }

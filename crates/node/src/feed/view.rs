@@ -252,7 +252,7 @@ impl Feeds {
         };
         let is_arriving = |node| is_much && self.peers.is_transferring(node, lane);
         let overdue = async |node| {
-            self.peers.overdue(node, delay).await;
+            self.peers.due_for_copy(node, delay).await;
             while is_arriving(node) {
                 sleep(HEDGE_DELAY).await;
             }

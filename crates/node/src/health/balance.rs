@@ -1,40 +1,28 @@
 //! Which shards should move and which groups retire, given how busy and full each node is. It sees no clock and no network.
+//!
+//! A node that gains shards has the stores read all of history. So no shard moves for load, which would cost most when there
+//! is least to spare. Clients leave a busy node by themselves. See `journal/moving-shards-unasked.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::{Group, Layout, NodeId, Placement, Shard, ShardSet};
 use serde::{Deserialize, Serialize};
 
-/// A node sheds shards when this share of its cores is taken, and this many times the median of its region, and it has no
-/// more than this part of the median's room.
-const CROWDED: f64 = 0.45;
-const UNEVEN: f64 = 1.25;
-const LESS_ROOM: f64 = 0.75;
-/// No move for load leaves a receiver with more of its cores taken.
-const FULL: f64 = 0.65;
 /// A file with so many conflicts open is taken to be hot, however idle its node seems.
 const HOT_CONFLICTS: usize = 256;
-/// Each node that gains shards has the stores read all of history, so few do at once.
+/// So many nodes share the shards of one that is gone.
 const RECEIVERS: usize = 3;
-/// A host is taken to make work at most so many times as slow.
-const SLOWEST: f64 = 3.0;
 /// A disk is filling when its node's data is this many times its free space.
 const FILLING: u64 = 5;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Load {
-    /// The share of its cores that it has used lately.
-    pub busy: f64,
-    /// The share for which its host has kept them waiting. That grows with its work.
-    pub stolen: f64,
-    /// It answers but has told no load, so it is the last to get shards.
-    #[serde(skip)]
-    pub is_unknown: bool,
-    /// The most conflicts that are open in one of its files, and the shard of that. Such a file costs far more than
-    /// its pieces tell.
+    /// The share of its cores that it has used lately, or that its host has taken.
+    pub taken: f64,
+    /// Work waits there, or it has told no load. A node that is starved looks idle by any other measure.
+    pub is_late: bool,
+    /// The most conflicts that are open in one of its files, and the shard of that.
     pub contested: Option<(usize, Shard)>,
-    /// How many pieces of packs each of its shards has had lately.
-    pub pieces: BTreeMap<Shard, u64>,
     /// The bytes of its packs, of all its data, and that are free on its disk.
     pub stored: u64,
     pub used: u64,
@@ -43,134 +31,87 @@ pub struct Load {
     pub may_be_seated: bool,
 }
 
-impl Load {
-    pub fn taken(&self) -> f64 {
-        self.busy + self.stolen
-    }
-
-    /// How much of its cores one more of work takes.
-    fn slowness(&self) -> f64 {
-        (self.taken() / self.busy.max(f64::EPSILON)).clamp(1.0, SLOWEST)
-    }
+/// The nodes of `region` that have shards. One with none has been drained, or is a busy hub.
+fn serving<'a>(layout: &'a Layout, region: &'a str) -> impl Iterator<Item = NodeId> + 'a {
+    layout.in_region(region).filter(|&id| layout.node(id).shards != ShardSet::default())
 }
 
-/// The nodes of `region` that answer and have shards, idlest first. One with none has been drained, or is a busy hub.
-fn candidates(layout: &Layout, region: &str, loads: &BTreeMap<NodeId, Load>) -> Vec<(NodeId, f64)> {
-    let serving = layout.in_region(region).filter(|&id| layout.node(id).shards != ShardSet::default());
-    let mut nodes = Vec::from_iter(serving.filter_map(|id| Some((id, loads.get(&id)?.taken()))));
-    nodes.sort_by(|a, b| a.1.total_cmp(&b.1));
+/// The nodes of `region` that may gain shards, idlest first. The one with the hottest file is among them only if no other is up.
+fn receivers(layout: &Layout, region: &str, loads: &BTreeMap<NodeId, Load>) -> Vec<NodeId> {
+    let is_up = |id: &NodeId| loads.contains_key(id) && !has_twin(layout, *id);
+    let mut nodes = Vec::from_iter(serving(layout, region).filter(is_up));
+    let conflicts = nodes.iter().filter_map(|id| Some((loads[id].contested?.0, *id)));
+    let hottest = conflicts.max().filter(|it| it.0 >= HOT_CONFLICTS && nodes.len() > 1).map(|it| it.1);
+    nodes.retain(|&id| !loads[&id].is_late && Some(id) != hottest);
+    nodes.sort_by(|a, b| loads[a].taken.total_cmp(&loads[b].taken));
     nodes
 }
 
-/// Those of some candidates that are far busier than most.
-fn far_busier(nodes: &[(NodeId, f64)]) -> impl Iterator<Item = NodeId> {
-    let median = nodes.get(nodes.len().saturating_sub(1) / 2).map_or(0.0, |it| it.1);
-    let least = CROWDED.max(UNEVEN * median).max(1.0 - LESS_ROOM * (1.0 - median));
-    nodes.iter().filter(move |it| it.1 >= least).map(|it| it.0)
-}
-
-/// The nodes of `region` that may gain shards, those with most room first. One that is far busier than most, or has the
-/// hottest file, is among them only if no other is.
-fn receivers(layout: &Layout, region: &str, loads: &BTreeMap<NodeId, Load>) -> Vec<NodeId> {
-    let nodes = candidates(layout, region, loads);
-    let conflicts = nodes.iter().filter_map(|(id, _)| Some((loads[id].contested?.0, *id)));
-    let hottest = conflicts.max().filter(|it| it.0 >= HOT_CONFLICTS).map(|it| it.1);
-    let spared = BTreeSet::from_iter(far_busier(&nodes).chain(hottest));
-    let mut all = Vec::from_iter(nodes.iter().map(|it| it.0).filter(|&id| !has_twin(layout, id)));
-    all.sort_by_key(|id| loads[id].is_unknown);
-    if all.iter().any(|id| !spared.contains(id)) {
-        all.retain(|id| !spared.contains(id));
-    }
-    all
-}
-
-/// The nodes that are far busier than most of their region.
-pub fn crowded(layout: &Layout, loads: &BTreeMap<NodeId, Load>) -> BTreeSet<NodeId> {
-    let in_region = |region: &String| Vec::from_iter(far_busier(&candidates(layout, region, loads)));
-    layout.regions().iter().flat_map(in_region).collect()
-}
-
-/// A node's shards with their pieces, busiest last. Its very busiest stays, and so does its most contested, so a hot
-/// file gets its node more and more to itself. Each counts for one more, so that shards which are only read cost the same.
-fn movable(layout: &Layout, node: NodeId, load: &Load) -> Vec<(u64, Shard)> {
-    let pieces = |shard| (load.pieces.get(&shard).map_or(1, |it| 1 + it), shard);
-    let mut shards = Vec::from_iter(layout.node(node).shards.iter().map(pieces));
-    shards.sort_unstable();
-    shards.pop();
-    shards.retain(|it| load.contested.is_none_or(|(_, shard)| shard != it.1));
-    shards
-}
-
-/// Moves shards of some crowded nodes to those of their regions with most room, until either side would be about as busy as
-/// the mean. Whichever is busiest gives the next.
-pub fn relieve(layout: &mut Layout, crowded: &BTreeSet<NodeId>, loads: &BTreeMap<NodeId, Load>) {
-    for region in layout.regions() {
-        let mut taken = BTreeMap::from_iter(candidates(layout, &region, loads));
-        if !taken.keys().any(|id| crowded.contains(id)) {
-            continue;
-        }
-        let mean = taken.values().sum::<f64>() / taken.len() as f64;
-        let cost_of_piece = |id: NodeId| {
-            let pieces =
-                loads[&id].pieces.values().sum::<u64>() + layout.node(id).shards.iter().count() as u64;
-            loads[&id].busy / pieces as f64
-        };
-        // A piece costs about what one does at most nodes, where no file is hot.
-        let mut costs = Vec::from_iter(taken.keys().map(|&id| cost_of_piece(id)));
-        costs.sort_by(f64::total_cmp);
-        let giver = |&id: &NodeId| {
-            let each = costs[(costs.len() - 1) / 2].min(cost_of_piece(id));
-            let shards = movable(layout, id, &loads[&id]).into_iter();
-            (id, Vec::from_iter(shards.map(|(pieces, shard)| (each * pieces as f64, shard))))
-        };
-        let givers = taken.keys().filter(|&&id| crowded.contains(&id) && !has_twin(layout, id));
-        let mut givers = BTreeMap::from_iter(givers.map(giver));
-        let mut receivers = receivers(layout, &region, loads);
-        receivers.retain(|id| !crowded.contains(id));
-        receivers.truncate(RECEIVERS);
-        while let Some((&from, shards)) = givers.iter_mut().max_by(|a, b| taken[a.0].total_cmp(&taken[b.0])) {
-            let Some((cost, shard)) = shards.pop() else {
-                givers.remove(&from);
-                continue;
-            };
-            let after = |id: NodeId, cost: f64| (id, taken[&id] + cost * loads[&id].slowness());
-            let fit = receivers.iter().filter(|&&to| !layout.would_follow_a_group(shard, from, to));
-            let (left, best) =
-                (after(from, -cost), fit.map(|&to| after(to, cost)).min_by(|a, b| a.1.total_cmp(&b.1)));
-            if let Some(gained) =
-                best.filter(|it| it.1 <= FULL.min(UNEVEN * mean) && left.1 >= mean.max(it.1))
-            {
-                taken.extend([left, gained]);
-                layout.hand_over(shard, from, gained.0);
-            }
-        }
-    }
-}
-
-/// Gives all the shards of nodes that are `gone` to a few others each.
+/// Gives all the shards of nodes that are `gone` to a few others each, until they are back.
 pub fn replace(layout: &mut Layout, gone: &BTreeSet<NodeId>, loads: &BTreeMap<NodeId, Load>) {
-    let all = BTreeMap::from_iter(gone.iter().map(|&node| (node, layout.node(node).shards)));
-    take_over(layout, &all, loads);
+    let mut all = BTreeMap::from_iter(gone.iter().map(|&node| (node, layout.node(node).shards)));
+    all.retain(|_, shards| *shards != ShardSet::default());
+    take_over(layout, &all, RECEIVERS, loads);
+    all.retain(|&node, _| layout.node(node).shards == ShardSet::default());
+    if !all.is_empty() {
+        layout.set_owed_shards(&layout.owed_shards().into_iter().chain(all.into_keys()).collect());
+    }
 }
 
-/// Gives some shards of each of some silent nodes to a few others, unless most of their region is silent too. A twin
-/// gives up all or none.
-fn take_over(layout: &mut Layout, lost: &BTreeMap<NodeId, ShardSet>, loads: &BTreeMap<NodeId, Load>) {
+/// Gives one node that was [replaced](replace) and is back its share, from the neighbours that have most. It waits until
+/// no node of its region is late.
+pub fn give_back(layout: &mut Layout, loads: &BTreeMap<NodeId, Load>) {
+    let is_ready = |id: &NodeId| {
+        let mut region = layout.in_region(&layout.node(*id).region);
+        loads.contains_key(id) && region.all(|it| loads.get(&it).is_none_or(|load| !load.is_late))
+    };
+    let Some(back) = layout.owed_shards().into_iter().find(is_ready) else { return };
+    let others = Vec::from_iter(serving(layout, &layout.node(back).region));
+    let count = |layout: &Layout, id: NodeId| layout.node(id).shards.iter().count();
+    let mut givers = Vec::from_iter(others.iter().copied().filter(|&id| !has_twin(layout, id)));
+    while let Some(&from) = givers.iter().max_by_key(|&&id| count(layout, id))
+        && count(layout, from) > count(layout, back) + 1
+    {
+        let contested = loads.get(&from).and_then(|it| it.contested).map(|it| it.1);
+        let fits = |&it: &Shard| Some(it) != contested && !layout.would_follow_a_group(it, from, back);
+        match layout.node(from).shards.iter().find(fits) {
+            Some(shard) => layout.hand_over(shard, from, back),
+            None => givers.retain(|&id| id != from),
+        }
+    }
+    // With more nodes than shards, none has one to give.
+    if count(layout, back) == 0
+        && let Some(&twin) = others.iter().min_by_key(|&&id| has_twin(layout, id))
+    {
+        layout.nodes[usize::from(back.0)].shards = layout.node(twin).shards;
+    }
+    layout.set_owed_shards(&layout.owed_shards());
+}
+
+/// Gives some shards of each of some silent nodes to so many others at `most`, unless most of their region is silent too.
+/// A twin gives up all or none.
+fn take_over(
+    layout: &mut Layout,
+    lost: &BTreeMap<NodeId, ShardSet>,
+    most: usize,
+    loads: &BTreeMap<NodeId, Load>,
+) {
     for region in layout.regions() {
         let nodes = Vec::from_iter(layout.in_region(&region));
         let answering = nodes.iter().filter(|id| loads.contains_key(id)).count();
         if 2 * answering < nodes.len() || !nodes.iter().any(|id| lost.contains_key(id)) {
             continue;
         }
-        let mut turns = receivers(layout, &region, loads).into_iter().cycle();
+        let all = receivers(layout, &region, loads);
+        let mut turns = all.iter().copied().cycle();
         for (node, shards) in nodes.into_iter().filter_map(|id| Some((id, lost.get(&id)?))) {
             if has_twin(layout, node) {
                 layout.nodes[usize::from(node.0)].shards = ShardSet::default();
                 continue;
             }
-            let receivers = Vec::from_iter(turns.by_ref().take(RECEIVERS.min(shards.iter().count())));
+            let receivers = Vec::from_iter(turns.by_ref().take(most.min(shards.iter().count())));
             for (shard, &next) in shards.iter().zip(receivers.iter().cycle()) {
-                let mut choices = [next].into_iter().chain(receivers.iter().copied());
+                let mut choices = [next].into_iter().chain(receivers.iter().chain(&all).copied());
                 let to = choices.find(|&to| !layout.would_follow_a_group(shard, node, to));
                 layout.hand_over(shard, node, to.unwrap_or(next));
             }
@@ -190,7 +131,7 @@ pub fn adopt_orphans(layout: &mut Layout, silent: &BTreeSet<NodeId>, loads: &BTr
         };
         let orphans = ShardSet::from_iter(layout.node(node).shards.iter().filter(is_orphaned));
         if orphans != ShardSet::default() {
-            take_over(layout, &[(node, orphans)].into(), loads);
+            take_over(layout, &[(node, orphans)].into(), 1, loads);
         }
     }
 }
@@ -227,77 +168,72 @@ mod tests {
 
     use super::*;
 
-    const HOT: Shard = Shard(200);
-
     fn region_of(nodes: usize) -> Layout {
         let nodes = (0..nodes).map(|node| (node.to_string(), "r".into(), node.to_string()));
         Layout::plan(ClusterId(1), Default::default(), Placement::Global, nodes)
     }
 
-    /// Each shard takes `each` of a node, and the hot one `hot` more.
-    fn loads(layout: &Layout, each: f64, hot: f64) -> BTreeMap<NodeId, Load> {
-        let load = |id: NodeId| {
-            let costs =
-                layout.node(id).shards.iter().map(|it| (it, each + if it == HOT { hot } else { 0.0 }));
-            let pieces = BTreeMap::from_iter(costs.map(|(shard, cost)| (shard, (cost * 1e4) as u64)));
-            let as_hub = if layout.takes_writes(id) { 0.2 } else { 0.0 };
-            let busy = as_hub + pieces.values().sum::<u64>() as f64 / 1e4;
-            (id, Load { busy, pieces, may_be_seated: true, ..Load::default() })
-        };
-        layout.members().map(load).collect()
+    fn loads(layout: &Layout) -> BTreeMap<NodeId, Load> {
+        layout.members().map(|id| (id, Load { may_be_seated: true, ..Load::default() })).collect()
+    }
+
+    fn counts(layout: &Layout) -> Vec<usize> {
+        layout.members().map(|id| layout.node(id).shards.iter().count()).collect()
+    }
+
+    /// A region whose last node has been replaced.
+    fn without_the_last(nodes: usize) -> Layout {
+        let (mut layout, last) = (region_of(nodes), NodeId(nodes as u16 - 1));
+        let mut loads = loads(&layout);
+        loads.remove(&last);
+        replace(&mut layout, &[last].into(), &loads);
+        layout.check_follows(&region_of(nodes)).unwrap();
+        assert_eq!(layout.owed_shards(), [last].into());
+        layout
     }
 
     #[test]
-    fn a_hot_shard_gets_room_in_a_few_moves_and_then_nothing_moves() {
-        let (mut layout, mut moves) = (region_of(12), 0);
-        let home = layout.serving(HOT).next().unwrap();
-        while let Some(node) = crowded(&layout, &loads(&layout, 0.015, 0.5)).pop_first() {
-            let before = layout.clone();
-            relieve(&mut layout, &[node].into(), &loads(&before, 0.015, 0.5));
-            layout.check_follows(&before).unwrap();
-            if layout == before {
-                break;
-            }
-            moves += 1;
-            assert!(moves <= 3);
+    fn a_late_node_gets_no_shards_although_it_is_the_idlest() {
+        for late in 1..=3 {
+            let (before, mut layout) = (counts(&region_of(4)), region_of(4));
+            let load = |id| Load { is_late: id < late, taken: f64::from(id) / 4.0, ..Load::default() };
+            replace(&mut layout, &[NodeId(3)].into(), &(0..3).map(|id| (NodeId(id), load(id))).collect());
+            assert_eq!(counts(&layout)[..late.into()], before[..late.into()]);
+            assert_eq!(counts(&layout)[3] == 0, late < 3);
         }
-        assert!(moves > 0 && layout.serving(HOT).eq([home]));
-        assert!(loads(&layout, 0.015, 0.5).values().all(|load| load.busy < FULL));
     }
 
     #[test]
-    fn a_node_with_a_few_busy_shards_among_idle_ones_sheds_busy_ones() {
-        let mut layout = region_of(8);
-        // A busy shard takes a tenth of a node. The first node has eight, and each other three.
-        let first_of = |id: NodeId| layout.node(id).shards.iter().take(if id.0 == 0 { 8 } else { 3 });
-        let busy = BTreeSet::from_iter(layout.members().flat_map(first_of));
-        let loads = |layout: &Layout| {
-            let load = |id: NodeId| {
-                let own = layout.node(id).shards.iter().filter(|it| busy.contains(it));
-                let pieces = BTreeMap::from_iter(own.map(|shard| (shard, 1000)));
-                (id, Load { busy: pieces.len() as f64 / 10.0, pieces, ..Load::default() })
-            };
-            BTreeMap::from_iter(layout.members().map(load))
-        };
-        let before = loads(&layout);
-        assert_eq!(crowded(&layout, &before), [NodeId(0)].into());
-        relieve(&mut layout, &[NodeId(0)].into(), &before);
-        assert!(loads(&layout).values().all(|load| load.busy <= 0.5));
+    fn a_node_that_is_back_gets_its_share_once_its_region_is_calm() {
+        for size in [2, 4, 12, 333] {
+            let before = without_the_last(size);
+            let (mut layout, mut loads) = (before.clone(), loads(&before));
+            for is_late in [true, false] {
+                loads.insert(NodeId(0), Load { is_late, ..Load::default() });
+                give_back(&mut layout, &loads);
+                assert_eq!(layout == before, is_late);
+            }
+            layout.check_follows(&before).unwrap();
+            let (then, now) = (counts(&before), counts(&layout));
+            assert!(now[size - 1] >= (Shard::COUNT / size).max(1), "{now:?}");
+            assert!(then.iter().zip(&now).take(size - 1).all(|(then, now)| now <= then));
+            assert_eq!(layout.owed_shards(), BTreeSet::new());
+        }
     }
 
     #[test]
-    fn nothing_moves_while_there_is_room_or_where_there_is_none() {
-        let layout = region_of(12);
-        let mut loads = loads(&layout, 0.003, 0.1);
-        assert_eq!(crowded(&layout, &loads), BTreeSet::new());
-        loads.values_mut().for_each(|load| load.busy = 0.85 + load.busy / 4.0);
-        assert_eq!(crowded(&layout, &loads), BTreeSet::new());
+    fn a_node_that_is_drained_while_it_is_away_gets_nothing_back() {
+        let mut layout = without_the_last(4);
+        layout.spread_shards_with(&[NodeId(3)], &BTreeSet::new());
+        let drained = layout.clone();
+        give_back(&mut layout, &loads(&drained));
+        assert_eq!(layout, drained);
     }
 
     #[test]
     fn a_retirement_seats_no_node_that_could_not_begin_a_group() {
         let mut layout = region_of(12);
-        let (groups, mut loads) = (layout.groups.len(), loads(&layout, 0.0, 0.0));
+        let (groups, mut loads) = (layout.groups.len(), loads(&layout));
         loads.values_mut().for_each(|load| (load.free, load.may_be_seated) = (12, false));
         loads.insert(layout.groups[1].seats[2], Load { used: 21, free: 4, ..Load::default() });
         retire_filling(&mut layout, &loads);
@@ -310,7 +246,7 @@ mod tests {
             [(21, 4, 12, true), (19, 6, 20, false), (21, 4, 5, false), (1, 1, 12, false)]
         {
             let mut layout = region_of(12);
-            let (before, mut loads) = (layout.clone(), loads(&layout, 0.0, 0.0));
+            let (before, mut loads) = (layout.clone(), loads(&layout));
             loads.values_mut().for_each(|load| load.free = others_free);
             loads.insert(layout.groups[1].seats[2], Load { used, free, ..Load::default() });
             (0..3).for_each(|_| retire_filling(&mut layout, &loads));
@@ -330,7 +266,7 @@ mod tests {
             let nodes = (0..9).map(|node| (node.to_string(), (node / 3).to_string(), node.to_string()));
             let mut layout = Layout::plan(ClusterId(1), Default::default(), placement, nodes);
             let (mut loads, silent) =
-                (loads(&layout, 0.0, 0.0), BTreeSet::from_iter(down.iter().map(|&id| NodeId(id))));
+                (loads(&layout), BTreeSet::from_iter(down.iter().map(|&id| NodeId(id))));
             loads.retain(|id, _| !silent.contains(id));
             let before = layout.clone();
             adopt_orphans(&mut layout, &silent, &loads);
@@ -349,8 +285,7 @@ mod tests {
     fn the_shards_of_lost_nodes_go_to_the_rest_unless_most_are_silent() {
         for (size, lost, is_replaced) in [(12, 1, true), (333, 100, true), (12, 7, false)] {
             let mut layout = region_of(size);
-            let (mut loads, gone) =
-                (loads(&layout, 0.0, 0.0), BTreeSet::from_iter(layout.ids().skip(size - lost)));
+            let (mut loads, gone) = (loads(&layout), BTreeSet::from_iter(layout.ids().skip(size - lost)));
             loads.retain(|id, _| !gone.contains(id));
             replace(&mut layout, &gone, &loads);
             layout.check().unwrap();

@@ -1,4 +1,4 @@
-//! Moves shards unasked: away from a node that is much busier than its region, and from one that has long been gone.
+//! Moves shards unasked: those that have no node, those of one that has long been gone, and back to it when it returns.
 //! It also retires a group whose disks are filling.
 //!
 //! One of the first seats watches all nodes, and proposes a layout like an admin. If two ever do, the vote refuses one.
@@ -26,8 +26,8 @@ const ASKED_AT_ONCE: usize = 128;
 pub struct Balancer {
     status: Arc<Status>,
     cores: usize,
-    /// The seconds that it had used and had been robbed of, for each core, when it was last asked; and when that was.
-    spent: Mutex<Option<([f64; 2], Instant)>>,
+    /// The seconds that it had used or been robbed of, for each core, when it was last asked; and when that was.
+    spent: Mutex<Option<(f64, Instant)>>,
 }
 
 impl Balancer {
@@ -39,20 +39,15 @@ impl Balancer {
     pub fn load(&self, layout_version: u64) -> Option<Load> {
         let (status, now) = (self.status.own(), Instant::now());
         let metric = |name: &str| status.metrics.get(name).copied().unwrap_or_default();
-        let seconds = [metric("cpu_seconds_total") / self.cores as f64, metric("stolen_seconds_total")];
+        let seconds = metric("cpu_seconds_total") / self.cores as f64 + metric("stolen_seconds_total");
         let before = self.spent.lock().replace((seconds, now)).filter(|(_, at)| now > *at);
-        let share = |of: usize| {
-            before.map_or(0.0, |(spent, at)| (seconds[of] - spent[of]) / (now - at).as_secs_f64())
-        };
         let contested = self.status.views.any().ok().and_then(|live| live.view.most_contested());
         let [stored, used, free] =
             ["store_bytes", "disk_bytes", "disk_free_bytes"].map(|it| metric(it) as u64);
         let load = Load {
-            is_unknown: false,
-            busy: share(0),
-            stolen: share(1),
+            taken: before.map_or(0.0, |(spent, at)| (seconds - spent) / (now - at).as_secs_f64()),
+            is_late: self.status.scheduler.is_strained(),
             contested,
-            pieces: self.status.feeds.take_piece_counts(),
             stored,
             used,
             free,
@@ -96,7 +91,7 @@ impl Balancer {
         match peers.call_within(PATIENCE, node, &PeerCall::Load(layout_version)).await {
             Ok(Some(load)) => Answer::Ready(load),
             Ok(None) => Answer::Unsettled,
-            // It is up, and nothing is moved for balance until the upgrade is over.
+            // It is up, and gets no shards until the upgrade is over.
             Err(error) if error == other_release() => Answer::OfOtherRelease,
             // Its load waits for its view's locks, and this for none.
             Err(_) => match peers.call_within::<Vote>(PATIENCE, node, &Pact::Pledge.into()).await {
@@ -131,7 +126,6 @@ impl Balancer {
             tracing::info!(nodes = ?moved, retired, "moving shards, or retiring a group");
             layout.version += 1;
             agreement.set_layout(layout.sign(key), Mover::Node).await?;
-            watch.note_move(Instant::now());
         }
         Ok(())
     }

@@ -36,7 +36,14 @@ pub struct Hindrance {
     pub sync: Duration,
 }
 
-#[derive(Clone, Copy, Default)]
+impl Hindrance {
+    /// What the disks add to a write. One that is too slow for the load has ever longer syncs, and those must not excuse all.
+    pub fn disk(&self) -> Duration {
+        (SYNCS_IN_A_LANDING * self.sync).min(LONGEST_LANDING / 2)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Verdict {
     /// Above 1, they are too late.
     pub lateness: f64,
@@ -64,9 +71,10 @@ impl Landings {
         self.noted = (self.noted.0 + time.min(LONGEST_LANDING).as_secs_f64(), self.noted.1 + 1.0);
     }
 
-    /// `busy` is the share of the time in which the node has work.
-    pub fn judge(&mut self, busy: f64, has_window: bool, now: Instant) -> Verdict {
-        let span = now - self.judged;
+    /// `busy` is the share of the time in which the node has work. If it has a window, `tightness` says how far that is to
+    /// go below the lateness that began it, from 0 to 1.
+    pub fn judge(&mut self, busy: f64, tightness: Option<f64>, now: Instant) -> Verdict {
+        let (span, has_window) = (now - self.judged, tightness.is_some());
         if self.noted.1 < FEWEST_LANDINGS && span < LONGEST_LANDING {
             // A stall says nothing until it has ended.
             return if has_window { self.verdict } else { Verdict::default() };
@@ -86,10 +94,9 @@ impl Landings {
         let (taken, [new, old]) = (seconds / count, &mut self.quickest);
         *new = new.min(taken);
         let quickest = new.min(*old);
-        let slack = slack(busy).max(SPREAD * quickest).max(if has_window { 0.0 } else { ONSET_LATENESS });
-        // A disk that is too slow for the load has ever longer syncs, and those must not excuse all.
-        let disk = (SYNCS_IN_A_LANDING * self.hindrance.sync).min(LONGEST_LANDING / 2);
-        let usual = quickest + (self.hindrance.detour + disk).as_secs_f64();
+        let aim = between(ONSET_LATENESS, LEAST_LATENESS, tightness.unwrap_or(0.0));
+        let usual = quickest + (self.hindrance.detour + self.hindrance.disk()).as_secs_f64();
+        let slack = slack(busy).max(SPREAD * usual).max(aim);
         let lateness = (taken - usual).max(0.0) / slack;
         self.verdict = Verdict { lateness, taken, allowed: usual + slack, best_rate: self.best };
         self.verdict
@@ -99,7 +106,11 @@ impl Landings {
 /// The seconds by which landings may be late. Each step in `busy` divides them by the same number.
 fn slack(busy: f64) -> f64 {
     let part = ((busy - BUSY_NODE.start()) / (BUSY_NODE.end() - BUSY_NODE.start())).clamp(0.0, 1.0);
-    LEAST_LATENESS.powf(part) * LONGEST_LANDING.as_secs_f64().powf(1.0 - part)
+    between(LONGEST_LANDING.as_secs_f64(), LEAST_LATENESS, part)
+}
+
+fn between(from: f64, to: f64, part: f64) -> f64 {
+    from * (to / from).powf(part)
 }
 
 #[cfg(test)]
@@ -125,7 +136,7 @@ mod tests {
             let tick = |_| {
                 self.now += TICK;
                 (0..count).for_each(|_| self.landings.note(Duration::from_millis(ms)));
-                self.landings.judge(self.busy, has_window, self.now)
+                self.landings.judge(self.busy, has_window.then_some(1.0), self.now)
             };
             (0..10 * seconds).map(tick).fold(Verdict::default(), |_, last| last)
         }
@@ -160,7 +171,12 @@ mod tests {
         for ms in [150, 350, 250].repeat(40) {
             assert_eq!(scene.after(1, 100, ms, true).lateness, 0.0);
         }
-        assert!(scene.after(1, 100, 450, true).lateness > 1.0);
+        // As much is allowed as if the disk had always been so slow.
+        for ms in [450, 500] {
+            let [turned, always] =
+                [&mut scene, &mut Scene::calm(370)].map(|it| it.after(1, 100, ms, true).lateness);
+            assert!((turned - always).abs() < 0.01 && (turned > 1.0) == (ms > 490), "{turned} and {always}");
+        }
         scene.landings.hindrance.sync = Duration::from_secs(5);
         assert!(scene.after(1, 100, 800, true).lateness > 1.0);
         scene.landings.hindrance.sync = Duration::ZERO;

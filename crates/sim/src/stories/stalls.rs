@@ -33,6 +33,10 @@ async fn keep_landing(client: Client, agent: usize, landings: Landings) -> Resul
 fn busy(nodes: usize, placement: Placement) -> (World, Landings) {
     let (world, admins) =
         cluster(nodes, 3, placement, |world| (world.step, world.network.distance) = (2, 24));
+    keep_busy(world, &admins)
+}
+
+fn keep_busy(world: World, admins: &[Client]) -> (World, Landings) {
     let landings = Landings::default();
     for agent in 0..AGENTS {
         let admin = &admins[agent % 3];
@@ -74,6 +78,39 @@ fn regions_that_write_by_themselves_keep_their_pace_through_a_cut_and_its_heal()
     world.mend().unwrap();
     let healed = slowest(&mut world, &landings, 4000);
     assert!(cut < 1000 && healed < usual + 250, "{usual} ms, then {cut} and {healed}");
+}
+
+/// Every node has a window, and so many more `readers`. Gives the landings of the first region's agents in 4 s, and each node's pressure.
+fn beside_crowds(readers: [usize; 3]) -> (usize, [f64; 3]) {
+    let (mut world, admins) =
+        cluster(3, 3, Placement::Global, |world| (world.step, world.network.distance) = (2, 24));
+    let (nodes, key) = ([0, 1, 2].map(NodeId), world.admin.public());
+    // A node that stands still takes no connection here.
+    for client in nodes.map(|id| admins[0].on_node(id)) {
+        world.wait(0, async move { Ok(client.latest().await?) });
+    }
+    let (mut world, landings) = keep_busy(world, &admins);
+    slowest(&mut world, &landings, 1000);
+    let _few = nodes.map(|id| world.crowd(id, &[key], 30, 0));
+    world.stutter(&nodes, 60, 3000);
+    let _more = nodes.map(|id| world.crowd(id, &[key], readers[usize::from(id.0)], 0));
+    world.stutter(&nodes, 60, 4000);
+    landings.lock().clear();
+    world.stutter(&nodes, 60, 4000);
+    assert!((0..3).all(|node| world.metric(node, "admission_window") > 0.0));
+    let landed = landings.lock().iter().filter(|it| it.0 % 3 == 0).count();
+    (landed, [0, 1, 2].map(|node| world.metric(node, "pressure")))
+}
+
+#[test]
+fn clients_leave_a_long_line_for_nodes_that_are_overloaded_too_but_have_short_ones() {
+    let ((usual, _), (landed, pressures)) = (beside_crowds([0; 3]), beside_crowds([500, 0, 0]));
+    assert!(pressures == [1.0, 0.0, 0.0] && 2 * landed > usual, "{landed} of {usual} with {pressures:?}");
+}
+
+#[test]
+fn clients_stay_in_a_long_line_if_every_region_has_one() {
+    assert_eq!(beside_crowds([500; 3]).1, [0.0; 3]);
 }
 
 const SHARED_FILES: usize = 48;

@@ -72,6 +72,8 @@ pub struct Peer {
     dial_at: Instant,
     /// It is asked to seal writes last, until this time.
     pub rests_until: Option<Instant>,
+    /// When it last gave the outcome of a write.
+    pub wrote: Option<Instant>,
     compared_layouts_at: Option<Instant>,
 }
 
@@ -96,8 +98,14 @@ impl Link {
 impl Machine {
     pub(super) fn peer(&mut self, node: NodeId) -> &mut Peer {
         let pulse = Pulse::new(self.tuning.least_grace);
-        let new =
-            Peer { pulse, is_down: false, dial_at: self.now, rests_until: None, compared_layouts_at: None };
+        let new = Peer {
+            pulse,
+            is_down: false,
+            dial_at: self.now,
+            rests_until: None,
+            wrote: None,
+            compared_layouts_at: None,
+        };
         self.peers.entry(node).or_insert(new)
     }
 

@@ -110,6 +110,8 @@ pub struct Machine {
     writes: BTreeMap<u64, Write>,
     /// The writes that are with no hub that shows life.
     unplaced: Vec<u64>,
+    /// For writes that go to a second hub while the first still confirms others.
+    copies: ogv_net::CopyBudget,
     /// The latest moment for which a caller on this node waits, and the last that the store was asked about.
     wanted: Option<Instant>,
     store_asked: Option<Instant>,
@@ -152,6 +154,7 @@ impl Machine {
             cached_bytes: 0,
             writes,
             unplaced,
+            copies: Default::default(),
             wanted: None,
             store_asked: None,
             must_ask_store: false,

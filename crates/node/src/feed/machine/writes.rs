@@ -27,6 +27,7 @@ impl Machine {
         let (tried, awaited, refusal) = Default::default();
         self.writes.insert(number, Write { entrant, checked, began: self.now, tried, awaited, refusal });
         self.unplaced.push(number);
+        self.copies.earn();
         self.is_unsettled |= checked < self.thawed;
     }
 
@@ -77,7 +78,14 @@ impl Machine {
         for (number, write) in &self.writes {
             let is_slow = write.tried.len() == 1 && write.began + SLOW_WRITE <= self.now;
             slow_hubs.extend(write.tried.first().filter(|_| is_slow));
-            if is_slow || write.awaited.iter().all(|link| self.links[link].is_suspect) {
+            // If all disks are slow, a second copy of every write would only make them slower.
+            let has_stopped = |hub| {
+                self.peers.get(hub).and_then(|it| it.wrote).is_none_or(|at| at + SLOW_WRITE / 2 <= self.now)
+            };
+            let is_copied = is_slow
+                && (write.tried.iter().all(has_stopped)
+                    || self.routes.writers.len() > 1 && self.copies.spend(self.now));
+            if is_copied || write.awaited.iter().all(|link| self.links[link].is_suspect) {
                 self.unplaced.push(*number);
             }
         }
@@ -139,6 +147,7 @@ impl Machine {
                 // The hub that has its parents may still answer.
                 Err(error) if error.retryable() && !write.awaited.is_empty() => write.refusal = Some(error),
                 outcome => {
+                    self.peer(node).wrote = Some(self.now);
                     self.writes.remove(&number);
                     self.outputs.push(Output::Written(number, outcome));
                 }

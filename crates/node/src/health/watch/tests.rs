@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ogv_core::{ClusterId, Placement, Shard};
+use ogv_core::{ClusterId, Placement, Shard, ShardSet};
 use rand::prelude::*;
 
 use super::*;
@@ -85,13 +85,11 @@ impl Model {
         }
         let (shards, slowness) = (self.layout.node(node).shards, self.slowness.get(&node).unwrap_or(&1.0));
         let taken = (self.taken(node) * self.random.gen_range(0.85..1.15)).min(1.0);
-        // The hot file's edits are few, so its shard's pieces do not show it.
-        let pieces = shards.iter().map(|it| (it, (self.costs[usize::from(it.0)] * 1e4) as u64)).collect();
         Answer::Ready(Load {
-            busy: taken / slowness,
-            stolen: taken - taken / slowness,
+            // A starved node gets little of its cores.
+            taken: taken / slowness,
+            is_late: taken > 0.9,
             contested: shards.contains(self.hot).then_some((300 + 150 * self.looks as usize, self.hot)),
-            pieces,
             stored: u64::from(30 + self.looks) << 23,
             free: u64::MAX >> 8,
             ..Load::default()
@@ -106,7 +104,6 @@ impl Model {
         let Some(mut next) = self.watch.look(&self.layout, answers, ABSENCE, self.now) else { return };
         next.version += 1;
         next.check_follows(&self.layout).unwrap();
-        self.watch.note_move(self.now);
         for node in next.members() {
             let (old, new) = (self.layout.node(node).shards, next.node(node).shards);
             let silence = self.silent_until.get(&node).filter(|&&until| until > self.looks);
@@ -121,56 +118,29 @@ impl Model {
 }
 
 #[test]
-fn a_hot_files_node_is_lightened_early_and_then_all_is_still() {
-    for seed in SEEDS {
-        let mut model = Model::new(seed, 0.4);
-        (0..RUN / 4).for_each(|_| model.look());
-        assert!(model.layout.serving(model.hot).all(|node| model.shards(node) <= 16), "seed {seed}");
+fn nothing_moves_for_a_hot_file_for_slow_hosts_or_for_an_overload() {
+    for (seed, (heat, rate, mood)) in
+        SEEDS.zip([(0.4, 1.0, 2), (0.0, 4.0, 2), (0.2, 1.4, 120)].into_iter().cycle())
+    {
+        let mut model = Model { rate, mood, ..Model::new(seed, heat) };
         (0..RUN).for_each(|_| model.look());
-        assert!(model.moves <= 6 && model.layout.members().all(|it| model.shards(it) <= 56), "seed {seed}");
+        assert_eq!(model.moves, 0, "seed {seed}");
     }
 }
 
 #[test]
-fn machines_that_stay_slow_shed_shards_within_two_minutes() {
+fn a_node_that_was_away_for_long_gets_its_share_again_from_another_balancer() {
     for seed in SEEDS {
-        let mut model = Model { mood: u32::MAX, rate: 1.4, ..Model::new(seed, 0.0) };
-        let slow = model.layout.members().choose_multiple(&mut model.random, 4);
-        model.slowness.extend(slow.iter().map(|&node| (node, 2.6)));
-        assert!(slow.iter().any(|&node| model.taken(node) > 0.75), "seed {seed}");
-        (0..24).for_each(|_| model.look());
-        assert!(model.layout.members().all(|node| model.taken(node) < 0.7), "seed {seed}");
-        (0..RUN).for_each(|_| model.look());
-        assert!(model.moves <= 3, "seed {seed}");
+        let mut model = Model::new(seed, 0.1);
+        let others = model.layout.members().filter(|&it| !model.layout.node(it).shards.contains(model.hot));
+        let away = others.choose(&mut model.random).unwrap();
+        model.silent_until.insert(away, u32::MAX);
+        (0..RUN / 2).for_each(|_| model.look());
+        assert_eq!(model.shards(away), 0, "seed {seed}");
+        (model.watch, model.silent_until) = Default::default();
+        (0..RUN / 2).for_each(|_| model.look());
+        assert!(model.moves == 2 && model.shards(away) >= 32, "seed {seed}: {}", model.shards(away));
     }
-}
-
-#[test]
-fn hosts_that_steal_time_for_seconds_or_an_overload_move_next_to_nothing() {
-    for (seed, rate) in SEEDS.zip([1.0, 4.0].into_iter().cycle()) {
-        let mut model = Model { rate, ..Model::new(seed, 0.0) };
-        (0..RUN).for_each(|_| model.look());
-        assert!(model.moves <= if rate > 1.0 { 0 } else { 3 }, "seed {seed}: {}", model.moves);
-    }
-}
-
-#[test]
-fn hosts_that_take_turns_at_being_slow_leave_the_busiest_node_better_off_than_no_moves_would() {
-    let (mut with, mut without) = (0, 0);
-    for seed in SEEDS {
-        let mut model = Model { mood: 120, rate: 1.4, ..Model::new(seed, 0.2) };
-        let plan = model.layout.clone();
-        let full = |model: &Model| model.layout.members().filter(|&it| model.taken(it) > 0.75).count();
-        for _ in 0..RUN {
-            model.look();
-            with += full(&model);
-            let moved = std::mem::replace(&mut model.layout, plan.clone());
-            without += full(&model);
-            model.layout = moved;
-        }
-        assert!(model.moves <= 12, "seed {seed}: {}", model.moves);
-    }
-    assert!(4 * with < 3 * without, "{with} against {without}");
 }
 
 #[test]
@@ -200,7 +170,8 @@ fn the_shards_of_lost_nodes_spare_the_hot_files_node_though_it_seems_idle() {
             model.silent_until.insert(node, u32::MAX);
             (0..3).for_each(|_| model.look());
         }
-        (0..ABSENCE.as_secs() / PERIOD.as_secs()).for_each(|_| model.look());
+        // The last waits until the others' receivers have caught up.
+        (0..ABSENCE.as_secs() / PERIOD.as_secs() + u64::from(BUILDING)).for_each(|_| model.look());
         assert!(lost.iter().all(|&node| model.shards(node) == 0), "seed {seed}");
     }
 }

@@ -244,9 +244,9 @@ async fn a_flood_of_writes_leaves_its_own_sponsors_readers_a_share() {
 #[tokio::test(start_paused = true)]
 async fn late_landings_are_an_overload_sooner_if_the_node_is_busy() {
     for (late, threads, cores, is_overloaded) in [
-        (150, 1.0, 1.0, false),
-        (170, 0.9, 0.9, true),
-        (170, 0.5, 0.7, false),
+        (80, 1.0, 1.0, false),
+        (100, 0.9, 0.9, true),
+        (100, 0.6, 0.7, false),
         (400, 0.6, 0.7, true),
         (400, 0.1, 1.0, false),
     ] {
@@ -262,26 +262,47 @@ async fn late_landings_are_an_overload_sooner_if_the_node_is_busy() {
     }
 }
 
+/// Syncs of 100 ms make landings take 300 ms more, of which some are past what a save and a read-back usually take.
+#[tokio::test(start_paused = true)]
+async fn a_slow_disk_shuts_no_door_however_busy_the_node_is() {
+    let ms = Duration::from_millis;
+    for (busy, sync, is_overloaded) in [(0.7, 100, false), (1.0, 100, false), (0.7, 0, true), (1.0, 0, true)]
+    {
+        let door = Door::new();
+        let _places = Vec::from_iter((0..100).map(|_| door.place()));
+        door.note_occupancy(Busy { threads: busy, cores: busy });
+        for probe in 0..1000 {
+            sleep(PROBE).await;
+            door.note_landing(ms(if probe < 100 { 70 } else { 370 }));
+            if probe >= 100 {
+                door.note_hindrance(Hindrance { sync: ms(sync), ..Hindrance::default() });
+                door.note(Queue::Save, ms(70));
+                door.note(Queue::View, FEED_TIME + ms(30));
+            }
+            _ = (door.try_enter(Stage::Begun), door.tick());
+        }
+        assert_eq!(door.has_window(), is_overloaded, "syncs of {sync} ms at {busy}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn clients_are_sent_away_only_if_other_regions_have_room() {
-    for is_crowded in [false, true] {
+    for (elsewhere, pressure) in [(None, 100), (Some(0), 100), (Some(30), 0), (Some(3000), 0)] {
         let door = Door::new();
+        door.note_wait_elsewhere(elsewhere.map(Duration::from_millis));
         let _places = Vec::from_iter((0..100).map(|_| door.place()));
         for _ in 0..300 {
             sleep(PROBE).await;
             door.note(Queue::Thread, Duration::from_millis(40));
-            if is_crowded {
-                door.note_crowded_abroad();
-            }
             _ = (door.try_enter(Stage::Begun), door.tick());
         }
-        assert_eq!((door.has_window(), door.pressure()), (true, if is_crowded { 0 } else { 100 }));
+        assert_eq!((door.has_window(), door.pressure()), (true, pressure), "{elsewhere:?}");
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_line_sends_clients_away_although_the_window_keeps_the_queues_short() {
-    for (line, is_pressed) in [(Duration::from_secs(2), true), (SHORT_LINE / 2, false)] {
+    for (line, is_pressed) in [(Duration::from_secs(2), true), (Duration::from_millis(10), false)] {
         let mut window = Window::new(Instant::now());
         for _ in 0..30 {
             sleep(TICK).await;
@@ -292,15 +313,25 @@ async fn a_line_sends_clients_away_although_the_window_keeps_the_queues_short() 
     }
 }
 
+/// Lines of so many seconds, at a full node whose landings have become 60 ms late.
 #[tokio::test(start_paused = true)]
-async fn a_node_that_is_nearly_full_has_no_room_for_guests_until_it_falls_idle() {
-    let door = Door::new();
-    for (threads, cores, has_room) in
-        [(0.8, 0.75, false), (0.5, 0.6, true), (0.2, 1.0, true), (0.9, 0.9, false)]
+async fn a_window_is_tight_only_while_other_regions_have_lines_as_long() {
+    for (here, elsewhere, shrinks) in
+        [(4, Some(4), true), (2, Some(6), true), (4, None, true), (8, Some(1), false), (0, Some(0), false)]
     {
-        door.note_occupancy(Busy { threads, cores });
-        assert_eq!(door.has_room_for_guests(), has_room, "{threads} and {cores}");
+        let mut window = Window::new(Instant::now());
+        window.elsewhere = elsewhere.map(Duration::from_secs);
+        let mut after = async |ticks, landing| {
+            for _ in 0..ticks {
+                sleep(TICK).await;
+                (0..100).for_each(|_| window.landings.note(Duration::from_millis(landing)));
+                window.has_room(window.size().unwrap_or(1000), Instant::now());
+                window.steer(Instant::now(), || Duration::from_secs(here));
+            }
+            window.size()
+        };
+        let (calm, _) = (after(50, 70).await, after(4, 165).await);
+        let (before, then) = (after(1, 130).await.unwrap(), after(10, 130).await.unwrap());
+        assert_eq!((calm, then < before), (None, shrinks), "{here} and {elsewhere:?}");
     }
-    sleep(2 * CALM).await;
-    assert!(door.has_room_for_guests());
 }

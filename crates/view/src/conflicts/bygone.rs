@@ -3,6 +3,7 @@
 //! A search by id that no [spells](crate::spells) narrow looks at every file that has been contested since its cut. A
 //! list makes one for each held change, so they share what they have found.
 
+use std::convert::Infallible;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -21,11 +22,12 @@ pub const FEW_LOOKS: usize = 32;
 /// A file with more conflicts is looked at each time.
 const MOST_IDS: usize = 64;
 
-pub struct Bygone(Cache<Arc<Cut>, Arc<AtCut>>);
+/// Searches at one cut take turns, or those that come at once would each look at every file.
+pub struct Bygone(Cache<Arc<Cut>, Arc<Mutex<AtCut>>>);
 
 /// The tags of each file's conflicts, pending claims included.
 #[derive(Default)]
-pub struct AtCut(Mutex<FxHashMap<FileIx, Box<[u32]>>>);
+pub struct AtCut(FxHashMap<FileIx, Box<[u32]>>);
 
 impl Default for Bygone {
     fn default() -> Self {
@@ -34,24 +36,21 @@ impl Default for Bygone {
 }
 
 impl Bygone {
-    pub fn at(&self, cut: &Arc<Cut>) -> Arc<AtCut> {
-        self.0.get(cut).unwrap_or_else(|| {
-            let new = Arc::<AtCut>::default();
-            self.0.insert(cut.clone(), new.clone());
-            new
-        })
+    pub fn at(&self, cut: &Arc<Cut>) -> Arc<Mutex<AtCut>> {
+        let Ok(known) = self.0.get_or_insert_with(cut, || Ok::<_, Infallible>(Arc::default()));
+        known
     }
 }
 
 impl AtCut {
     /// Leaves out the files that are known to have had none of `ids`.
     pub fn narrow(&self, files: &mut Vec<FileIx>, ids: &RangeInclusive<ConflictId>) {
-        let (known, wanted) = (self.0.lock(), tag_of(ids.start())..=tag_of(ids.end()));
-        files.retain(|ix| known.get(ix).is_none_or(|tags| tags.iter().any(|tag| wanted.contains(tag))));
+        let wanted = tag_of(ids.start())..=tag_of(ids.end());
+        files.retain(|ix| self.0.get(ix).is_none_or(|tags| tags.iter().any(|tag| wanted.contains(tag))));
     }
 
     /// `None` says that the file had no conflict.
-    pub fn note(&self, ix: FileIx, look: Option<&Look>) {
+    pub fn note(&mut self, ix: FileIx, look: Option<&Look>) {
         let ids = look.into_iter().flat_map(|look| {
             let on_tracks =
                 TrackKind::BOTH.into_iter().flat_map(|kind| look.seen.track(kind).0.conflict_ids());
@@ -59,7 +58,7 @@ impl AtCut {
         });
         let tags = Box::from_iter(ids.take(MOST_IDS + 1).map(|id| tag_of(&id)));
         if tags.len() <= MOST_IDS {
-            self.0.lock().insert(ix, tags);
+            self.0.insert(ix, tags);
         }
     }
 }

@@ -31,6 +31,8 @@ pub struct Counts {
     pub rewound_links: Count,
     /// The files that lists of conflicts, and searches for one, have looked at.
     pub conflict_looks: Count,
+    /// The texts at past cuts that had to be reduced, and those that were at hand.
+    pub past_texts: [Count; 2],
 }
 
 impl Counts {
@@ -46,6 +48,8 @@ impl Counts {
             ("view_replayed_links_total", self.replayed_links.get()),
             ("view_rewound_links_total", self.rewound_links.get()),
             ("view_conflict_looks_total", self.conflict_looks.get()),
+            ("view_missed_past_texts_total", self.past_texts[0].get()),
+            ("view_past_texts_total", self.past_texts[1].get()),
         ]
         .into_iter()
     }

@@ -5,18 +5,23 @@
 //!
 //! A search by date goes by stamps. So operations whose stamps are far from their packs' times have terms of their own.
 
+mod around;
 mod landings;
+mod undos;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
 use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 
+pub(crate) use around::Made;
+pub use around::Nearby;
 use landings::Copies;
 pub use landings::{Lands, Rows};
 use ogv_core::api::{COMMIT_LABEL, LogCursor, LogFilter, ON_TIME, indexed_value};
 use ogv_core::{Cut, Hash, OpId, Position, Result, TrackKind, codec};
 use smallvec::SmallVec;
+pub(crate) use undos::undone_in;
 
 use crate::chain::Chains;
 use crate::files::Files;

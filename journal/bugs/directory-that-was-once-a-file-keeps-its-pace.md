@@ -8,6 +8,6 @@ Area: Crashes and limits
 
 **Fix.** A clash knows which of its files have claimed the path itself. A file beneath bears only on those. The files that have had new names are kept by tick, so a late trial no longer goes through every clash either.
 
-**Test.** `checks/bugs/tests/limits/directory-that-was-once-a-file-keeps-its-pace.py`, which now counts patches: there were 45,169 for 40 changes, against 446 elsewhere. `view/src/namespace/clashes.rs` has a test at three sizes.
+**Test.** `checks/bugs/tests/limits/directory-that-was-once-a-file-keeps-its-pace.py`, which now counts patches: 45,169 for 40 changes before and 635 after, against 446 in another directory. `view/src/namespace/clashes.rs` has a test at three sizes.
 
 **Cost.** Views are rebuilt once. A change to a file that has itself had the directory's path still goes through the directory.

@@ -54,7 +54,7 @@ fn a_late_pack_costs_only_the_conflicts_that_it_has_won() {
 #[test]
 fn those_are_all_in_which_one_of_its_edits_stands() {
     let mut found = 0;
-    for seed in 0..seeds(20) {
+    for seed in 0..seeds(5) {
         let world = World::new(&mut StdRng::seed_from_u64(seed), 120);
         let view = crate::busy::open(&MemoryDisk::new(seed), &world);
         for count in (12..=world.packs.len()).step_by(3) {

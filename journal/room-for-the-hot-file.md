@@ -10,7 +10,7 @@ Each is from one run, and those cores were full, so no rate or delay means anyth
 
 ## What the profiles showed
 
-**While all is calm, the conflicts cost little.** The busiest node took a core. Reads of all outlines were a twelfth of the nodes' time, and lists 3% of that node. The rest is what any edit costs: no other part had over 8%.
+**While all is calm, the conflicts cost little.** The busiest node took a core. Reads of all outlines were a twelfth of the nodes' time, and lists 3% of that node. Most of the rest is what any edit costs.
 
 **The cost comes with a fault.** After a freeze of 8 s, the node itself read all outlines, to [hold what was saved late](bugs/late-pack-costs-only-the-conflicts-that-it-has-won.md). After a hold it does that whenever the file has changed, and changes to several files wait meanwhile.
 
@@ -25,7 +25,7 @@ Each is from one run, and those cores were full, so no rate or delay means anyth
 | A list of one's own has an index by author | Nodes' time for an empty list, beside 6,000 and 60,000 | 1.4 and 27 ms | 0.3 and 0.4 ms |
 | Lines lead to the decisions and copies that met them, and the held edits that may be copies are in that index | A second undo of an edit from before those conflicts | 50 and 370 ms | 10 and 70 ms |
 | A late decision takes pages of 1,024 edits, sorted by hash | The most pages for one search | 2,048 | About 130 |
-| A search by id seeks its spells: ends by id, and the others by length | Spells passed, at a cut that is 1,000 and 100,000 packs old | 2,000 and 200,000, by the code | The same few hundred for both |
+| A search by id seeks its spells: ends by id, and the others by length | Spells passed, at a cut that is 1,000 and 100,000 packs old | 2,000 and 200,000, by the code | The same for both, by a test |
 | Two versions of a track are compared by the nodes that they do not share | Look-ups | One walk through both | Those of the difference |
 | The checkpoint holds no lock for long, and has a task of its own | Not timed | | |
 
@@ -56,7 +56,7 @@ Lists of such edits in each writer's record would have grown for ever beside a l
 
 ## What is left
 
-- **A read of all outlines and a digest still follow the conflicts,** as they cover them all. Beside 50,000 the answer has about 17 MB.
+- **A read of all outlines and a digest still follow the conflicts,** as they cover them all. Beside 50,000 the answer has about 17 MB, by an estimate.
 - **The first decision or undo at an old place** reads up to 65,536 edits for its pages. That took about a second.
 - **The first list of one's own** after a start works out who is in each conflict, as it did before. After each checkpoint it sorts them again.
 - **A keep reads the whole file as its contenders had it.** That is a rewind, and took 4 to 6 ms a call and 3 to 4% of the nodes' time.

@@ -32,7 +32,7 @@ Each is from one run, and those cores were full, so no rate or delay means anyth
 The fourth row also has the gain of the fifth. **The nodes' whole time for an operation did not change measurably:** 2.9 ms before, and 2.5 and 2.7 after.
 `reduce/src/steps/tests.rs` counts the look-ups of these reads beside 200, 2,000 and 20,000 conflicts.
 
-In the next run at full size, which also had the budget and the new caches, the hot file's three nodes took 3.0 to 3.5 of their 8 cores in the first 13 minutes, beside 9,000 open conflicts each. That was about as much as other nodes took.
+In the next run at full size, which also had the budget and the new caches, the hot file's three nodes mostly took 3.0 to 3.5 of their 8 cores in the first 13 minutes, and one of them 4.0 in the last of those, beside 9,000 open conflicts each. That was about as much as other nodes took.
 
 **The index by author is the readers'.** Who is in a conflict's way changes with every edit near it, so to keep that index while reducing would tax each edit for a list that few ask for.
 A reader compares its version of the conflicts with the last reader's, which costs what has changed between them. The index holds on to that version, so a checkpoint drops it.

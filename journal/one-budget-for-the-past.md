@@ -47,3 +47,29 @@ The first queue gave a sponsor with one call in hand half the time of one with m
 
 A read that is not a landing's has its sponsor looked up. A step reads its thread's clock twice, and takes its rank's lock twice.
 Checkouts, lists and searches share three quarters of the cores on a calm node. Each had up to half before, so one alone is quicker and a mixture is slower.
+
+## One test for the whole kind
+
+`crates/view/tests/view/ages.rs` makes 17 calls at a cut that is 1, 10 and 100 units old. A unit is some work of each kind on other files. It counts the links read, the files looked up, and the entries gathered under a lock.
+
+At its first run, five grew. Two were about one directory, and are now flat for a directory of up to 1,024 files:
+
+| Call | Links; files; entries at 1 unit | At 100 | Now |
+|---|---|---|---|
+| A directory's conflicts, exactly | 26; 15; 1 | 2,006; 1,005; 1 | Flat |
+| A directory's news, where no notices are stored | 0; 14; 6 | 0; 1,300; 501 | Flat |
+| An author's conflicts, exactly | 33; 9; 8 | 2,904; 702; 701 | The same |
+| All conflicts, exactly | 33; 9; 6 | 2,904; 702; 501 | The same |
+| A page of all changes | 1; 29; 18 | 0; 1,614; 1,602 | The same |
+
+The last three are about every file. The test names them, and holds them to growing in proportion. They rank as reading, and stop at the next file once their caller has gone.
+An exact list looks at the files of every claim since its cut, though most began after it. To leave those out, a view would have to remember when each claim began.
+
+The test does not count spells, pending claims or stored notices, nor a file's own history.
+
+## Late packs, and a heal
+
+The review suspected that holding late edits was what stopped all landings at a `regional` heal. It read every contested file for each late stream, and began again after any error. It now reads each file once, and only for the streams that have changed it.
+
+That was not the cause. We cut a region off for 40 s, with six nodes and their load on four overloaded cores. At the heal, the regions' views lacked 8,000 to 10,000 packs each, and each region landed next to nothing until it had applied most of those, in 5 to 9 s.
+By reading, an edit is checked against all that every group in reach has acknowledged, so it waits for that backlog. To land meanwhile, a node would have to take the other side for cut off until it has caught up, and what had landed there could be displaced for that much longer. That is not done.

@@ -60,10 +60,11 @@ impl Budget {
         Self { lanes: Rank::ALL.map(|rank| Lane::new(places(rank))), cores }
     }
 
-    /// Requests have lately queued for so long, on cores that were `busy` for this share of the time.
-    pub fn steer(&self, queue: Duration, busy: f64) {
+    /// Requests have lately queued for so long, and new ones have waited in a `line` at the door, on cores that were `busy` for
+    /// this share of the time. A line beside idle cores has another cause, such as a slow disk.
+    pub fn steer(&self, queue: Duration, line: Duration, busy: f64) {
+        let (queue, deciding) = if busy < FULL_CORES { (queue, 1.0) } else { (queue + line, DECIDING_SHARE) };
         let pressure = ((queue.as_secs_f64() - CALM_QUEUE) / (TARGET - CALM_QUEUE)).clamp(0.0, 1.0);
-        let deciding = if busy < FULL_CORES { 1.0 } else { DECIDING_SHARE };
         for (lane, share) in self.lanes.iter().zip([1.0, deciding, READING_SHARE, UPKEEP_SHARE]) {
             let cores = Some(share.powf(pressure)).filter(|&it| it < 1.0).map(|it| it * self.cores as f64);
             lane.0.lock().limit = cores.map(|cores| (cores, Instant::now() + LIMIT_KEPT));
@@ -182,13 +183,13 @@ mod tests {
     }
 
     /// How many of 8 cores a rank gets for 100 callers with steps of 10 ms, while requests `queue`.
-    async fn cores_of(rank: Rank, queue: u64, busy: f64) -> f64 {
+    async fn cores_of(rank: Rank, [queue, line]: [u64; 2], busy: f64) -> f64 {
         let (budget, step, end) =
             (Budget::new(8), Duration::from_millis(10), Instant::now() + 20 * LIMIT_KEPT);
         let call = async || {
             while Instant::now() < end {
                 let taken = budget.step(party(rank)).await;
-                budget.steer(Duration::from_millis(queue), busy);
+                budget.steer(Duration::from_millis(queue), Duration::from_millis(line), busy);
                 sleep(step).await;
                 drop(taken.lane.charge(taken.party, taken.began, step));
             }
@@ -201,15 +202,17 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn the_past_gets_a_fixed_share_of_a_pressed_node_and_what_is_idle_of_any_other() {
         for (rank, queue, busy, cores) in [
-            (Rank::Reading, 100, 1.0, 1.5..1.7),
-            (Rank::Reading, 0, 1.0, 5.0..6.1),
-            (Rank::Upkeep, 100, 1.0, 0.7..0.9),
-            (Rank::Deciding, 100, 1.0, 3.8..4.2),
-            (Rank::Deciding, 100, 0.5, 8.0..16.1),
-            (Rank::Landing, 100, 1.0, 8.0..32.1),
+            (Rank::Reading, [100, 0], 1.0, 1.5..1.7),
+            (Rank::Reading, [0, 0], 1.0, 5.0..6.1),
+            (Rank::Reading, [0, 100], 1.0, 1.5..1.7),
+            (Rank::Reading, [0, 100], 0.5, 5.0..6.1),
+            (Rank::Upkeep, [100, 0], 1.0, 0.7..0.9),
+            (Rank::Deciding, [100, 0], 1.0, 3.8..4.2),
+            (Rank::Deciding, [100, 0], 0.5, 8.0..16.1),
+            (Rank::Landing, [100, 0], 1.0, 8.0..32.1),
         ] {
             let got = cores_of(rank, queue, busy).await;
-            assert!(cores.contains(&got), "{rank:?} got {got} cores at {queue} ms and {busy}");
+            assert!(cores.contains(&got), "{rank:?} got {got} cores at {queue:?} ms and {busy}");
         }
     }
 
@@ -217,7 +220,7 @@ mod tests {
     async fn no_rank_waits_for_the_places_or_the_debts_of_another() {
         for full in Rank::ALL {
             let budget = Budget::new(8);
-            budget.steer(Duration::from_secs(1), 1.0);
+            budget.steer(Duration::from_secs(1), Duration::ZERO, 1.0);
             let _taken = Vec::from_iter(std::iter::from_fn(|| budget.step(party(full)).now_or_never()));
             drop(budget.lanes[full as usize].charge(party(full), Instant::now(), Duration::from_secs(60)));
             for rank in Rank::ALL {
@@ -229,7 +232,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn one_huge_step_holds_up_the_others_only_briefly() {
         let (budget, began) = (Budget::new(8), Instant::now());
-        budget.steer(Duration::from_secs(1), 1.0);
+        budget.steer(Duration::from_secs(1), Duration::ZERO, 1.0);
         drop(budget.lanes[Rank::Reading as usize].charge(
             party(Rank::Reading),
             began,

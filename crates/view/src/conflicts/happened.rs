@@ -159,7 +159,14 @@ impl Conflicts {
     ) -> Result<Vec<FileIx>> {
         let both =
             Snapshot { lower: since.lower.min(now.lower), upper: since.upper.max(now.upper), ..now.clone() };
-        let mut unsure = self.index.lock().unsure_at(&both);
+        let few = match subject {
+            Subject::Scope(scope) => self.few_within(scope, super::list::SMALL_SCOPE)?,
+            Subject::Author(_) => None,
+        };
+        let mut unsure = match few {
+            Some(few) => self.index.lock().unsure_among(&few, &both),
+            None => self.index.lock().unsure_at(&both),
+        };
         let table = self.files.read();
         unsure.retain(|&ix| shards.contains(Shard::of_file(table.get(ix).id)));
         drop(table);
@@ -173,6 +180,7 @@ impl Conflicts {
         };
         let mut within = Vec::new();
         for ix in unsure {
+            crate::go_on()?;
             within.extend(self.is_ever_within(ix, scope, [since, now])?.then_some(ix));
         }
         Ok(within)

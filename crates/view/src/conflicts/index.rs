@@ -10,6 +10,7 @@ use ogv_core::{ConflictId, EditId, OpId, RepoPath, Result, Source, TrackKind};
 use rustc_hash::FxHashMap;
 
 use super::queue::{Queue, Stir};
+use crate::Tally;
 use crate::spells::Spells;
 use crate::storage::keys::path_and_file;
 use crate::storage::{FileIx, Key, Rows};
@@ -284,14 +285,21 @@ impl Index {
     /// The files whose conflicts at `snapshot` may be other than the index has them.
     pub fn unsure_at(&self, snapshot: &Snapshot) -> Vec<FileIx> {
         let contested = self.by_tick.range((snapshot.lower + 1, 0)..).map(|&(_, ix)| ix);
-        self.queue.behind(snapshot.upper).chain(contested).collect()
+        Tally::entries(self.queue.behind(snapshot.upper).chain(contested).collect())
+    }
+
+    /// The same, among `files`.
+    pub fn unsure_among(&self, files: &[FileIx], snapshot: &Snapshot) -> Vec<FileIx> {
+        let is_contested = |ix: &FileIx| self.contested.get(ix).is_some_and(|&tick| tick > snapshot.lower);
+        let contested = files.iter().copied().filter(is_contested);
+        Tally::entries(self.queue.behind(snapshot.upper).chain(contested).collect())
     }
 
     /// The files in which a conflict may pass `filter` at `snapshot`, though the index does not find it there.
     pub fn unsure_for(&self, filter: &ConflictFilter, snapshot: &Snapshot) -> Vec<FileIx> {
         let ids = filter.ids.as_ref().filter(|_| filter.scope.0.is_empty() && filter.author.is_none());
         match ids.and_then(|ids| self.spells.files(ids, [snapshot.lower, snapshot.upper])) {
-            Some(then) => self.queue.behind(snapshot.upper).chain(then).collect(),
+            Some(then) => Tally::entries(self.queue.behind(snapshot.upper).chain(then).collect()),
             None => self.unsure_at(snapshot),
         }
     }
@@ -303,13 +311,13 @@ impl Index {
     }
 
     pub fn open_files(&self) -> Vec<FileIx> {
-        self.open.keys().copied().collect()
+        Tally::entries(self.open.keys().copied().collect())
     }
 
     /// The files in `scope` with open conflicts, each with whether an edit waits on its name track.
     pub fn open_within(&self, scope: &RepoPath) -> Vec<(FileIx, bool)> {
         let within = self.starting_with(scope).filter(|(path, _)| path.is_within(scope));
-        within.map(|&(_, ix)| (ix, self.open[&ix].names > 0)).collect()
+        Tally::entries(within.map(|&(_, ix)| (ix, self.open[&ix].names > 0)).collect())
     }
 
     fn starting_with(&self, scope: &RepoPath) -> impl Iterator<Item = &(RepoPath, FileIx)> {

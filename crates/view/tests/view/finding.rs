@@ -19,7 +19,7 @@ pub fn contest(scene: &mut Scene, file: FileId) {
 }
 
 /// Drops the held edit of a file's only conflict, whose id it gives.
-fn decide(scene: &mut Scene, file: FileId) -> ConflictId {
+pub fn decide(scene: &mut Scene, file: FileId) -> ConflictId {
     let wanted = Wanted { conflicts: WantedConflicts::All, ..Wanted::default() };
     let (view, mut draft) = (scene.model.read(&Target::File(file), &wanted).unwrap(), Draft::new());
     let in_tree = view.conflicts[0].contenders.iter().find(|it| it.in_tree).unwrap();

@@ -58,7 +58,7 @@ At its first run, five grew. Two were about one directory, and are now flat for 
 |---|---|---|---|
 | A directory's conflicts, exactly | 26; 15; 1 | 2,006; 1,005; 1 | Flat |
 | A directory's news, where no notices are stored | 0; 14; 6 | 0; 1,300; 501 | Flat |
-| An author's conflicts, exactly | 33; 9; 8 | 2,904; 702; 701 | The same |
+| An author's conflicts, exactly | 33; 9; 8 | 2,904; 702; 701 | About the same |
 | All conflicts, exactly | 33; 9; 6 | 2,904; 702; 501 | The same |
 | A page of all changes | 1; 29; 18 | 0; 1,614; 1,602 | The same |
 

@@ -2,7 +2,7 @@
 
 Area: Whole changes
 
-**Found by** reading, after changes to several files had stalled for 13 to 90 s when a node died at full size. That this was the cause there is not shown.
+**Found by** reading. It was a known issue that the last of hundreds stayed pending for 10 s or more, and changes to several files have stalled for 13 to 90 s when a node died at full size. That this was the cause there is not shown.
 
 **Cause.** A witness took 64 attempts to a round, which is two or three round trips. Those that only waited for the other witness took the same places again. And an error about one, such as its having just been published, gave all the others their full time again.
 

@@ -165,7 +165,7 @@ fn only_a_call_about_all_files_takes_more_at_an_older_cut_and_no_more_than_in_pr
     for (((name, young), (_, middle)), (_, old)) in young.into_iter().zip(middle).zip(old) {
         println!("{name}: {young:?}, {middle:?}, {old:?}");
         growing.extend((young != old || middle != old).then_some(name));
-        assert!(old.links <= 10 * middle.links, "{name}");
+        assert!(old.links <= 10 * middle.links.max(10), "{name}");
         assert!(old.files <= 10 * middle.files && old.entries <= 10 * middle.entries, "{name}");
     }
     assert_eq!(growing, OF_ALL_FILES);

@@ -9,6 +9,9 @@ use super::*;
 use crate::finding::{contest, decide};
 use crate::scene::Scene;
 
+/// A name, how much the call should find, and the call, which says how much it has.
+type Call<'a> = (&'static str, usize, Box<dyn Fn() -> usize + 'a>);
+
 /// A file with a conflict at the cut `then`, which has since been decided.
 struct Aged {
     scene: Scene,
@@ -70,7 +73,7 @@ impl Aged {
         self.scene.view.conflicts(&listing, &self.then).unwrap().items.len()
     }
 
-    /// What each call takes. Each says how much it has found, and with that how much it should.
+    /// What each call takes.
     fn costs(&self) -> Vec<(&'static str, Tally)> {
         let Self { scene: Scene { view, world, .. }, file, conflict, held, attempt, condition, then, now } =
             self;
@@ -78,7 +81,7 @@ impl Aged {
         let (read, writers, authors, texts) = Default::default();
         let removals = Removals { file: *file, held: *held, read, signed: 0, writers, authors, texts };
         let log = LogFilter::default();
-        let calls: Vec<(_, usize, Box<dyn Fn() -> usize>)> = vec![
+        let calls: Vec<Call> = vec![
             ("a read", 0, Box::new(|| self.read(WantedConflicts::None))),
             ("a file's outlines", 1, Box::new(|| self.read(WantedConflicts::Outline))),
             (
@@ -146,7 +149,7 @@ impl Aged {
                 }),
             ),
         ];
-        let cost = |(name, expected, call): (_, usize, Box<dyn Fn() -> usize>)| {
+        let cost = |(name, expected, call): Call| {
             let (found, tally) = Tally::of(call);
             assert_eq!(found, expected, "{name}");
             (name, tally)

@@ -9,6 +9,6 @@ And a trial grew dearer with the backlog: it replayed the names of every file th
 
 **Fix.** A copy waits for the one that its node has in hand, and then needs no check if that is saved. A trial is called off on every node at its deadline, and only so many wait. A condition looks only at files that have ever been within its paths.
 
-**Test.** `checks/bugs/tests/whole/conditions-and-moves-land-again-after-a-freeze.py`, which landed 50 a second after the freeze and 52 before. `copies_of_a_change_join_the_first_before_its_condition_is_checked` counts the checks.
+**Test.** `checks/bugs/tests/whole/conditions-and-moves-land-again-after-a-freeze.py`, which landed 50 a second after the freeze and 52 before. `copies_of_a_change_join_the_first_before_its_condition_is_checked` counts the checks: 20 copies took 20, and now take one.
 
 **Cost.** A copy that comes while the first is still being saved waits for that to succeed or fail.

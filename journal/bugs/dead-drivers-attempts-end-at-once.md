@@ -8,6 +8,6 @@ Area: Whole changes
 
 **Fix.** A round takes up to 1,024, and first those that this seat has not refused. An error puts off only its own attempt.
 
-**Test.** `hundreds_of_a_dead_drivers_attempts_end_within_two_seconds`, in `crates/sim/src/stories/backlogs.rs`.
+**Test.** `hundreds_of_a_dead_drivers_attempts_end_within_two_seconds`, in `crates/sim/src/stories/backlogs.rs`. Before the fix, 408 of over 500 were left after two seconds.
 
 **Cost.** A false alarm about a driver can end more attempts at once.

@@ -31,6 +31,8 @@ pub struct Counts {
     pub rewound_links: Count,
     /// The texts at past cuts that had to be reduced, and those that were at hand.
     pub past_texts: [Count; 2],
+    /// The files that lists of conflicts, and searches for one, have looked at.
+    pub conflict_looks: Count,
 }
 
 impl Counts {
@@ -47,6 +49,7 @@ impl Counts {
             ("view_rewound_links_total", self.rewound_links.get()),
             ("view_missed_past_texts_total", self.past_texts[0].get()),
             ("view_past_texts_total", self.past_texts[1].get()),
+            ("view_conflict_looks_total", self.conflict_looks.get()),
         ]
         .into_iter()
     }

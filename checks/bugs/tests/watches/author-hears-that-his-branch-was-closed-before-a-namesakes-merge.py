@@ -1,14 +1,11 @@
-# Known issue: If a branch's name is used again, or its close races its merge, a watch can tell the wrong ending or name the wrong closer. Go by `ogv branch NAME` and the log. [wrong answer]
-"""Wrong answer: an author whose branch was closed hears only `merged`, although main has none of his work.
+"""An author whose branch was closed hears so, although a later branch of that name has been merged.
 
 Promise (docs/branches.md, "Watching a branch"): a watch goes on `--after` a token "with no gap", `closed` means that the work was
 given up, and `--mine` tells of branches that have your key's work.
 
 Steps: Bob lands on the branch `fix`, and keeps the token. Ada closes it. Eve starts a new `fix`, which is merged. Bob goes on
 watching after his token, by name and with `mine`. CONTROL=1 leaves Eve's branch open, and Bob then hears `closed`.
-
-Cause: `events` (repo/src/watching/branches.rs) asks whether the works of the earlier reading were merged only if the branch is open
-now. If it has ended, it tells just of that last end."""
+"""
 
 from desk import *
 

@@ -1,13 +1,10 @@
-# Known issue: If a branch's name is used again, or its close races its merge, a watch can tell the wrong ending or name the wrong closer. Go by `ogv branch NAME` and the log. [wrong answer]
-"""Wrong answer: a watch says that Bob closed his branch, although Ada did, and names an operation that closed nothing.
+"""A watch names who closed a branch, and that close, although later pushes have replaced each other.
 
 Promise (docs/branches.md, "Watching a branch"): for `closed`, `op` is the close, signed by `author`.
 
 Steps: Bob pushes to a branch, and Ada closes it. Bob amends and pushes twice, which opens it again. A watcher goes
 on after a token from before the close. CONTROL=1 leaves out the last push.
-
-Cause: `acts_since` (repo/src/watching/branches.rs) takes the newest `Act::Close` of the name for the close. A push that takes the
-place of an earlier one makes such an act too."""
+"""
 
 from pushing import *
 

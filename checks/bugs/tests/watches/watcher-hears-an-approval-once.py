@@ -1,14 +1,10 @@
-# Known issue: If work races a branch's merge, a watcher hears the earlier approval a second time. Go by `ogv branch NAME`. [broken promise]
-"""Broken promise: a watcher is told of one approval twice. The second time it follows `opened`, as if the new work had been approved.
+"""A watcher is told of an approval once, although work has raced the merge and opened the branch again.
 
 Promise (docs/branches.md, "Watching a branch"): a watch goes on after a token "with no gap and no repeat".
 
 Steps: three regions, and no fault. Ada approves Bob's branch, and a bot hears that. Bob submits it, just as Eve lands more on it
 in another region, which she signed before the approval. The branch stays open with Eve's work, as it should, and the bot goes on from its token.
 CONTROL=1 leaves Eve's land out.
-
-Cause: `events` (repo/src/watching/branches.rs) takes what it has told already from `earlier`, which is empty once the two readings
-share no work. The new reading still lists the reviews of the state that was merged.
 """
 
 from clusterlab import *

@@ -1,16 +1,11 @@
-# Known issue: If a branch's name is used again, or its close races its merge, a watch can tell the wrong ending or name the wrong closer. Go by `ogv branch NAME` and the log. [wrong answer]
-"""Wrong answer: a watcher is told that a branch was `closed`, and never that it was merged. The close has failed, and main has the work.
+"""A watcher's last word on a branch is `merged`, if a close has lost to its merge.
 
 Promise (docs/branches.md, "Watching a branch"): `closed` means "Its work was given up", and the events "always add up to what
 `ogv branch NAME` says".
 
 Steps: three regions, and no fault. Ada submits a branch just as Bob, in another region, closes it. The merge wins, and Bob is told
 that it has. A bot in Bob's region takes what is waiting with `watch(branches=True)` all the while, and goes on from its last token.
-Wrong: its last word on the branch is `closed`. CONTROL=1 leaves the close out.
-
-Cause: at a cut that has the close, and the merge only as a pending claim, `ending` (repo/src/branch) says `Closed`, and `events`
-(repo/src/watching/branches.rs) tells that. The `Publish` is in no branch's log, and the name is then in neither list of open branches,
-so `all_events` never looks at it again.
+CONTROL=1 leaves the close out.
 """
 
 from clusterlab import *

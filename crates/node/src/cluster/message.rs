@@ -130,7 +130,9 @@ impl PeerCall {
                 | Ask::Trial { .. }
                 | Ask::Condition(..),
             ) => true,
-            Self::Ask(_, ask) => matches!(ask, Ask::Conflicts(_) | Ask::Happened { .. } | Ask::Grep(_)),
+            Self::Ask(_, ask) => {
+                matches!(ask, Ask::Conflicts(_) | Ask::Happened { .. } | Ask::Recall { .. } | Ask::Grep(_))
+            }
             _ => false,
         }
     }

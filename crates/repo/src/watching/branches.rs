@@ -9,7 +9,7 @@ use ogv_core::branch::{Act, check_name, hash_of_state};
 use ogv_core::{Hash, OpId, Result, Token, fail};
 use ogv_transport::PARALLEL;
 use serde::Serialize;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::branch::{BranchAt, BranchStatus, MAIN};
 use crate::{Snapshot, Update};
@@ -18,6 +18,8 @@ use crate::{Snapshot, Update};
 const PACE: Duration = Duration::from_secs(1);
 /// Main alone can make a branch stuck. To see that takes a read of all its files, so only one in so many looks does.
 const LOOKS_PER_LAYING: usize = 5;
+/// Between two looks at a merge that is under way.
+const MERGING_PAUSE: Duration = Duration::from_millis(200);
 /// Operations that are in memory at once.
 const BATCH: usize = 64;
 
@@ -120,8 +122,8 @@ impl Reading {
 struct Acts {
     /// The grants that have signed work.
     workers: BTreeSet<OpId>,
-    /// The last close, and its grant.
-    close: Option<(OpId, OpId)>,
+    /// Newest first, each with its grant and the work that it takes off.
+    closes: Vec<((OpId, OpId), Vec<OpId>)>,
 }
 
 impl Snapshot {
@@ -178,17 +180,45 @@ impl Snapshot {
     /// What has happened to branches after `since`, up to this client's cut. It does not wait.
     #[ogv_core::boxed]
     pub async fn branch_update_since(&self, since: Token, watched: &WatchedBranches) -> Result<Update> {
-        let now = self.on_main().snapshot().await?;
-        let (then, token) = (now.at(since.clone()), now.token());
+        let began = Instant::now();
+        loop {
+            let now = self.on_main().snapshot().await?;
+            let update = Box::pin(now.branch_update_at(since.clone(), watched)).await?;
+            // A merge that had passed the gate before a close may still land, and no later look would tell of it.
+            let Some(name) = now.closed_while_merging(&update).await?.filter(|_| !self.is_exact()) else {
+                self.observe(&update.token)?;
+                return Ok(update);
+            };
+            if began.elapsed() > self.timeout() {
+                fail!(Unavailable, "the branch {name} was closed during a merge, which has not ended"; "ask again");
+            }
+            sleep(MERGING_PAUSE).await;
+        }
+    }
+
+    async fn closed_while_merging<'a>(&self, update: &'a Update) -> Result<Option<&'a str>> {
+        for BranchEvent { name, .. } in update.branches.iter().filter(|it| it.event == BranchHappened::Closed)
+        {
+            let reading = BranchReading { name: name.clone(), known: Vec::new(), all_merges: true };
+            let facts = self.facts_of(reading).await?;
+            if facts.is_merging && facts.open.is_none() {
+                return Ok(Some(name));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The same on a client that is at a cut.
+    async fn branch_update_at(&self, since: Token, watched: &WatchedBranches) -> Result<Update> {
+        let (then, token) = (self.at(since.clone()), self.token());
         let branches = match watched {
             _ if token == since => Vec::new(),
             WatchedBranches::Named(name) => {
-                let (old, new) = futures::try_join!(then.reading(name, true), now.reading(name, true))?;
-                now.events(&old, &new, None).await?
+                let (old, new) = futures::try_join!(then.reading(name, true), self.reading(name, true))?;
+                self.events(&old, &new, None).await?
             }
-            WatchedBranches::All { prefix, author } => now.all_events(&then, prefix, *author).await?,
+            WatchedBranches::All { prefix, author } => self.all_events(&then, prefix, *author).await?,
         };
-        self.observe(&token)?;
         Ok(Update { branches, ..Update::between(since, token) })
     }
 
@@ -242,9 +272,9 @@ impl Snapshot {
                     continue;
                 };
                 let acts: &mut Acts = named.entry(branch.name.clone()).or_default();
-                match branch.act {
+                match &branch.act {
                     Act::Work(_) => _ = acts.workers.insert(signed.op.author),
-                    Act::Close(_) => _ = acts.close.get_or_insert((signed.id, signed.op.author)),
+                    Act::Close(works) => acts.closes.push(((signed.id, signed.op.author), works.clone())),
                     Act::Review(_) | Act::Test(_) => {}
                 }
             }
@@ -273,19 +303,30 @@ impl Snapshot {
             found.push((event, Some(state), Some((merged.change, merged.author)), None));
         }
         let [had, has] = [old, new].map(|it| it.open().map_or(&[][..], |open| &open.works));
-        let (had_all, merged) = (BTreeSet::from_iter(had), merges.iter().flat_map(|it| &it.merge.works));
+        let had_all = BTreeSet::from_iter(had);
+        let merged = BTreeSet::from_iter(merges.iter().flat_map(|it| &it.merge.works));
         // The branch as it was, unless the name has been started again since.
         let earlier = old.open().filter(|_| has.iter().any(|work| had_all.contains(work)));
-        let was_closed = match new.status {
-            BranchStatus::Open => earlier.is_none() && !had_all.is_subset(&merged.collect()),
-            status => has_ended_anew && status == BranchStatus::Closed,
+        let is_unmerged = !had.is_empty() && had_all.is_disjoint(&merged);
+        let was_given_up = match new.status {
+            BranchStatus::Open => earlier.is_none() && !had_all.is_subset(&merged),
+            _ => is_unmerged,
         };
-        if was_closed {
+        let ends_closed = has_ended_anew && new.status == BranchStatus::Closed;
+        if was_given_up || ends_closed {
             let acts = match acts {
                 None => self.acts_since(old.at.token().clone(), name).await?.remove(name),
                 known => known,
             };
-            found.push((Closed, None, acts.and_then(|it| it.close), None));
+            let closes = acts.unwrap_or_default().closes;
+            let own = closes.iter().rfind(|(_, works)| works.iter().any(|work| had_all.contains(work)));
+            let (own, last) = (own.map(|it| it.0), closes.first().map(|it| it.0));
+            // With no close of its own, it has lost its work in some other way before the end that is told.
+            let is_apart = own.is_some() && !(ends_closed && own == last);
+            if was_given_up && (is_apart || new.status == BranchStatus::Open) {
+                found.insert(if is_unmerged { 0 } else { found.len() }, (Closed, None, own.or(last), None));
+            }
+            found.extend(ends_closed.then_some((Closed, None, last, None)));
         }
         if let Some(open) = new.open() {
             let signed = |work: &OpId| {
@@ -313,6 +354,12 @@ impl Snapshot {
                 .flat_map(|it| it.reviews.iter().map(|it| it.op).chain(it.tests.iter().map(|it| it.op)));
             let (told, mut said) = (BTreeSet::from_iter(told), Vec::from_iter(reviews.chain(tests)));
             said.retain(|(_, (_, _, by, _))| by.is_some_and(|(op, _)| !told.contains(&op)));
+            // Work that has raced a merge opens the branch again, with the reviews that it had.
+            if earlier.is_none() {
+                let ops = Vec::from_iter(said.iter().filter_map(|(_, (_, _, by, _))| Some(by.as_ref()?.0)));
+                let mut are_old = self.at(old.at.token().clone()).counts(&ops).await?.into_iter();
+                said.retain(|_| are_old.next() != Some(true));
+            }
             said.sort_by_key(|(number, _)| *number);
             found.extend(said.into_iter().map(|(_, said)| said));
             if new.is_stuck != (earlier.is_some() && old.is_stuck) {

@@ -50,7 +50,8 @@ impl Snapshot {
         watching: &Watching,
         wait: Duration,
     ) -> Result<Update> {
-        let mut hearing = Hearing::new(self, author, &watching.scope, since)?;
+        self.observe(&since.cut)?;
+        let mut hearing = Hearing::new(self, author, &watching.scope, since);
         if !wait.is_zero()
             && let Ok(update) = timeout(wait, hearing.next()).await
         {

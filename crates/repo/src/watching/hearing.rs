@@ -44,14 +44,13 @@ pub(super) struct Hearing<'a> {
 }
 
 impl<'a> Hearing<'a> {
-    pub fn new(client: &Snapshot, author: OpId, scope: &'a RepoPath, from: Bookmark) -> Result<Self> {
+    pub fn new(client: &Snapshot, author: OpId, scope: &'a RepoPath, from: Bookmark) -> Self {
         let client = client.live().with_timeout(Duration::MAX);
-        client.observe(&from.cut)?;
         let catch_up = from.catch_up.and_then(|it| it.lock().take());
         // The first update has all that the client could already read.
         let is_behind = catch_up.is_some() || from.cursor.is_none() && client.token() != from.cut;
         let cursor = from.cursor.unwrap_or_else(|| from.cut.clone().into());
-        Ok(Self { client, author, scope, began: from.cut, cursor, is_behind, catch_up })
+        Self { client, author, scope, began: from.cut, cursor, is_behind, catch_up }
     }
 
     /// Waits until there is news.

@@ -136,7 +136,7 @@ impl Snapshot {
     async fn update_from(&self, since: Bookmark, watching: &Watching) -> Result<Update> {
         self.require_main("watching")?;
         if let Some(author) = watching.author {
-            return Hearing::new(self, author, &watching.scope, since)?.look(self).await;
+            return Hearing::new(self, author, &watching.scope, since).look(self).await;
         }
         let exact = self.snapshot().await?;
         let mut update = Update::between(since.cut, exact.token());

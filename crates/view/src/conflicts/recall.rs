@@ -79,6 +79,7 @@ impl Conflicts {
         let mut files = self.files.by_id(Vec::from_iter(listed.keys().copied()), after);
         files.retain(|&(file, _)| shards.contains(Shard::of_file(file)));
         let of_file = |(file, ix)| {
+            crate::go_on()?;
             if let Subject::Scope(scope) = subject
                 && !self.is_ever_within(ix, scope, cuts)?
             {

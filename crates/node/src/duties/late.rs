@@ -15,7 +15,7 @@ use ogv_core::{
     Body, Code, Conflict, ConflictKind, Contender, Cut, Edit, Fate, FileId, FileView, Held, Level, OpId,
     Position, codec,
 };
-use ogv_core::{Result, StreamId, Terms, Token, TrackKind, Wanted, WantedConflicts};
+use ogv_core::{Result, StreamId, Terms, Token, TrackKind, Wanted};
 use ogv_disk::{Disk, blocking};
 use ogv_transport::Client;
 use ogv_view::{Snapshot, View};
@@ -328,9 +328,9 @@ impl Duties {
         }
         while !recent.is_empty() {
             let now = live.view.now()?;
-            let wanted =
-                Wanted { lines: Some(0..0), conflicts: WantedConflicts::Outline, ..Wanted::default() };
-            let view = read(&client.at(Token::clone(&now.token)), file, wanted).await?;
+            let (packs, at) =
+                (Vec::from_iter(recent.iter().map(|it| (it.first, it.without.clone()))), now.clone());
+            let view = live.slowly(move |view| view.won_by(file, &packs, &at)).await?;
             let (mut held, mut late_edits) = (BTreeSet::new(), BTreeSet::new());
             for late in &recent {
                 let before = client.at(Token::clone(&late.without));

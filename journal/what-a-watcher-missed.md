@@ -1,5 +1,7 @@
 # What a watcher has missed
 
+This is how it was before [views stored their notices](no-watch-replays.md).
+
 ## The problem
 
 When a watcher's mailbox has a gap, its node asks the views for the notices that they have kept. If they refuse, its files are replayed between two cuts.

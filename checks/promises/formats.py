@@ -78,7 +78,7 @@ class Reader:
 
 
 def decode_token(token: str) -> tuple[bytes, list[Position]]:
-    reader = Reader(base64.urlsafe_b64decode(token.removeprefix("ogv1_") + "=="))
+    reader = Reader(base64.urlsafe_b64decode(token.removeprefix("ogv1_").partition("~")[0] + "=="))
     return reader.take(8), reader.many(reader.position)
 
 

@@ -24,6 +24,7 @@ A volume is known by the inode and the birth of its top directory. `.ogv/volumes
 - **A directory that is mounted on itself is no other volume.** Sandboxes do that to make a part writable. The listing of its parent has the inode of what is covered, so no record is needed. One that is bound back within a mask is known by the system's table of mounts.
 - **A volume that has at least half of the files unchanged is a copy of the directory.** Its files then count as seen there. Those that it lacks stay with their old volume, so even this deletes nothing. An empty file proves nothing. At first only missing files counted against it, and stubs beside one real README landed.
 - **A file that differs there stays too, if it is older than the last land or sync of its path.** The first version took all along, and work that had landed from a volume was reverted by the old files beneath it. The second went by the copy's last sync of any path, and a tester's fresh edits were skipped after a sync. So each path within a volume has its own time.
+  A time proves too little: [a `cp`](bugs/new-volume-with-an-older-file.md) or [an edit](bugs/edit-beneath-a-volume.md) renews it.
 - **A name must be the file's own.** An agent that has made one file in a mask may well land its directory.
 
 ## What it costs

@@ -13,4 +13,4 @@ The first try asked that of every such version. A tester then carried a file int
 
 Two older tests now give the very last version its old time. A tester of connectors read a first change, which did so for every version, and found it weaker. This is the form that the tester asked for.
 
-**Cost.** A backup that lacks only the last edit before the clone lands, if a plain `cp` has given it a new time. It has the bytes and the time of a revert by hand.
+**Cost.** A backup that lacks only the last edit before the clone lands, if a plain `cp` has given it a new time. It has the bytes and the time of a revert by hand. [That part was taken back](backup-that-lacks-only-the-last-edit.md).

@@ -10,6 +10,7 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use crate::changes::{Change, Now, Was};
+use crate::index::Updates;
 use crate::outdated::{Key, Outdated, TEXTS, are_alike, carried, is_made_from, with_clashes};
 use crate::stage::{Candidate, Stuck, Trouble, Verdict};
 use crate::step::Step;
@@ -34,6 +35,12 @@ fn keys(path: &RepoPath, file: Option<FileId>) -> impl Iterator<Item = Key> + us
 fn keys_of(change: &Change) -> impl Iterator<Item = Key> {
     let now = change.now.iter().filter(|_| change.changes_bytes());
     now.flat_map(|now| keys(&now.entry.path, change.was.as_ref().map(|was| was.tracked.file)))
+}
+
+/// Those, and that of the user's own versions.
+fn all_keys_of(change: &Change) -> impl Iterator<Item = Key> {
+    let now = change.now.iter().filter(|_| change.changes_bytes());
+    keys_of(change).chain(now.map(|now| Key::of_own(&now.entry.path)))
 }
 
 /// The file's path and record once the verdict is carried out, if it is in the tree.
@@ -84,6 +91,23 @@ impl WorkingCopy {
         Outdated::of(&self.home).note(records.into_iter())
     }
 
+    /// Call it before the index gets what has landed.
+    pub(crate) fn note_landed(&self, updates: &Updates) -> Result<()> {
+        let before = self.index.get(updates.keys().cloned())?;
+        let replaced =
+            before.iter().filter(|(path, was)| updates[*path].is_none_or(|it| it.hash != was.hash));
+        Outdated::of(&self.home).note(replaced.map(|(path, was)| (Key::of_lands(path), was.hash)))
+    }
+
+    /// For files that are first seen on a volume as they differ. It may have been filled before the copy's own lands.
+    pub(crate) fn doubt_lands(&self, paths: &[&RepoPath]) -> Result<()> {
+        let outdated = Outdated::of(&self.home);
+        let landed = outdated.versions(paths.iter().map(|it| Key::of_lands(it)))?;
+        outdated.note(paths.iter().flat_map(|path| {
+            landed[&Key::of_lands(path)].iter().rev().map(|hash| (Key::of_own(path), *hash))
+        }))
+    }
+
     fn merge_in(&self, (candidate, verdict): &(Candidate, Verdict)) -> Result<Option<Merge>> {
         let without_stuck =
             if let Some(Stuck::Kept(_, base)) = &candidate.stuck { Some(base.clone()) } else { None };
@@ -111,13 +135,12 @@ impl WorkingCopy {
     ///
     /// A file that has gone back is merged like any edit, and then has some new lines, so it must be known by what it
     /// still lacks. And who merges a clash chooses between its sides, but not about the rest of what has come.
+    /// An editor may also keep the edit as it was, until after the merged file has landed.
     fn outdated_by_merging(&self, merges: &[Merge]) -> Result<Vec<(Key, Hash)>> {
         let changes = Vec::from_iter(merges.iter().map(|it| it.change.clone()));
         let mut origins = self.outdated_origins(&changes)?;
         origins.iter_mut().zip(self.origins_in_git(&changes)?).for_each(|(all, more)| all.extend(more));
-        let open =
-            merges.iter().zip(origins).filter(|(it, origins)| it.offers_a_choice || !origins.is_empty());
-        let open = Vec::from_iter(open.filter_map(|(it, origins)| {
+        let open = Vec::from_iter(merges.iter().zip(origins).filter_map(|(it, origins)| {
             Some((
                 it,
                 it.change.was.as_ref()?.tracked.hash,
@@ -132,9 +155,16 @@ impl WorkingCopy {
             let (Some(base), Some(next)) = (text_in(&kept, &base), text_in(&kept, &merge.next)) else {
                 continue;
             };
-            let ours = if merge.offers_a_choice { self.text(now)? } else { None };
-            let seen =
-                ours.map(|ours| with_clashes(merge.without_stuck.as_deref().unwrap_or(base), &ours, next));
+            let ours = self.text(now)?;
+            let lacks_some = |ours: &&Bytes| !merge.offers_a_choice && carried(ours, base, next) != **ours;
+            if let Some(ours) = ours.as_ref().filter(lacks_some) {
+                let hash = Hash::of(ours);
+                self.bases.keep(&hash, Content::Text(ours.clone()));
+                records.push((Key::of_own(&now.entry.path), hash));
+            }
+            let seen = ours
+                .filter(|_| merge.offers_a_choice)
+                .map(|ours| with_clashes(merge.without_stuck.as_deref().unwrap_or(base), &ours, next));
             let gone_back = origin.and_then(|it| text_in(&kept, &it)).map(|it| carried(it, base, next));
             for text in seen.into_iter().chain(gone_back).filter(|it| it != next) {
                 let hash = Hash::of(&text);
@@ -178,15 +208,15 @@ impl WorkingCopy {
         // What the user has gone back to on purpose is outdated no longer.
         let meant = changes.iter().zip(origins).filter(|_| !how.dry_run);
         let meant = meant.flat_map(|(it, origins)| origins.into_iter().map(move |hash| (it, hash)));
-        let meant = meant.flat_map(|(it, hash)| keys_of(it).map(move |key| (key, hash)));
+        let meant = meant.flat_map(|(it, hash)| all_keys_of(it).map(move |key| (key, hash)));
         Outdated::of(&self.home).forget(meant).map(|()| gone_back)
     }
 
     /// Fetches the earlier versions that the copy has had but has no text of, and refuses the changes that go back to
     /// them. Each change comes with the stamp of the edit that it overwrites, so no other file's are fetched.
     ///
-    /// A version from before the clone may also be a revert by hand of the newest edit, or a formatter's work. Those
-    /// count only if the copy's own Git has the version, or the file's time is from before the clone too.
+    /// A version from before the clone that differs only in layout may also be a formatter's work. It counts only if the
+    /// copy's own Git has it, or the file's time is from before the clone too.
     pub(crate) async fn refuse_going_back_unseen(
         &self,
         client: &Client,
@@ -221,14 +251,11 @@ impl WorkingCopy {
         }
         let in_git = self.versions_in_git(&Vec::from_iter(wanted.iter().map(|it| it.0.path())));
         let trails = Vec::from_iter(wanted.iter().map(|(_, was, _)| self.state.trail(was.tracked.file)));
-        let (mut records, mut last) = (Vec::new(), vec![None; wanted.len()]);
+        let mut records = Vec::new();
         let mut keep = |place: usize, content: Content| {
             let ((change, was, all_count), hash) = (wanted[place], hash_of(&content));
-            let is_the_last = *last[place].get_or_insert(hash) == hash;
-            let is_respelled = || matches!((&content, text_in(&kept, &was.tracked.hash)), (Content::Text(old), Some(base)) if letters(old).eq(letters(base)));
-            if hash != was.tracked.hash
-                && (all_count || in_git[place].contains(&hash) || !is_the_last && !is_respelled())
-            {
+            let is_respelled = || matches!((&content, text_in(&kept, &was.tracked.hash)), (Content::Text(old), Some(base)) if substance(old).eq(substance(base)));
+            if hash != was.tracked.hash && (all_count || in_git[place].contains(&hash) || !is_respelled()) {
                 self.bases.keep(&hash, content);
                 records.extend(keys_of(change).map(|key| (key, hash)));
             }
@@ -246,23 +273,26 @@ impl WorkingCopy {
     /// For each change, the versions that syncs have replaced and that it goes back to.
     fn outdated_origins(&self, changes: &[Change]) -> Result<Vec<Vec<Hash>>> {
         let outdated = Outdated::of(&self.home);
-        let versions = outdated.versions(changes.iter().flat_map(keys_of))?;
-        let mut suspects = Vec::new();
+        let versions = outdated.versions(changes.iter().flat_map(all_keys_of))?;
+        let known = changes.iter().filter(|it| keys_of(it).any(|key| !versions[&key].is_empty()));
+        let (arrivals, mut suspects) =
+            (outdated.versions(known.map(|it| Key::of_arrivals(it.path())))?, Vec::new());
         for (place, change) in changes.iter().enumerate() {
-            let mut lists =
-                Vec::from_iter(keys_of(change).map(|key| &versions[&key][..]).filter(|it| !it.is_empty()));
-            lists.dedup();
-            suspects.extend(lists.into_iter().map(|outdated| Suspect {
+            let mut keys = Vec::from_iter(all_keys_of(change).filter(|key| !versions[key].is_empty()));
+            keys.dedup_by_key(|key| &versions[key]);
+            suspects.extend(keys.into_iter().map(|key| Suspect {
                 place,
                 change,
-                outdated,
-                arrivals: &[],
+                outdated: &versions[&key],
+                // Not all that has replaced an own version is others'.
+                arrivals: match key == Key::of_own(change.path()) {
+                    true => &[],
+                    false => &arrivals[&Key::of_arrivals(change.path())],
+                },
                 origins: Vec::new(),
                 is_current: false,
             }));
         }
-        let arrivals = outdated.versions(suspects.iter().map(|it| Key::of_arrivals(it.change.path())))?;
-        suspects.iter_mut().for_each(|it| it.arrivals = &arrivals[&Key::of_arrivals(it.change.path())]);
         // An ordinary edit keeps what the last syncs have brought, so no older text is read for it.
         for ages in [0..NEWEST, NEWEST..TEXTS] {
             let open = suspects.iter_mut().filter(|it| !it.is_current && it.outdated.len() > ages.start);
@@ -313,9 +343,9 @@ impl WorkingCopy {
     }
 }
 
-/// What no formatter changes.
-fn letters(text: &[u8]) -> impl Iterator<Item = &u8> {
-    text.iter().filter(|it| it.is_ascii_alphanumeric() || !it.is_ascii())
+/// All but what formatters change. A fix may well change only an operator or a bracket.
+fn substance(text: &[u8]) -> impl Iterator<Item = &u8> {
+    text.iter().filter(|it| !it.is_ascii_whitespace() && !b",\"'".contains(it))
 }
 
 fn text_in<'a>(kept: &'a FxHashMap<Hash, Content>, hash: &Hash) -> Option<&'a [u8]> {

@@ -37,8 +37,22 @@ pub struct Seen {
     volumes: BTreeMap<RepoPath, Volume>,
     /// The paths at which files have ever been seen on a mounted volume.
     tops: BTreeSet<RepoPath>,
-    /// When a land or a sync last changed each file within those, in milliseconds. Other volumes have not followed.
-    changed_at: BTreeMap<RepoPath, u64>,
+    /// The last land or sync of each file within those. Other volumes have not followed.
+    changed: BTreeMap<RepoPath, Changed>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Changed {
+    at_ms: u64,
+    /// The volumes on which the file has been seen since, and which it has left.
+    had_by: Vec<Volume>,
+}
+
+impl Changed {
+    /// Whether a volume was there then, and has never been seen with the change. Its file lacks that, however new its time.
+    fn has_passed(&self, volume: Volume) -> bool {
+        !self.had_by.contains(&volume) && volume.born_ms() <= self.at_ms
+    }
 }
 
 impl Seen {
@@ -66,22 +80,26 @@ impl Seen {
     }
 }
 
-/// What a scan has found, for looking up. A file is left over if it was written before its path was last changed.
+/// What a scan has found, for looking up. A file is left over if it lacks the last change of its path.
 struct Looks<'a> {
     absent: FxHashSet<&'a RepoPath>,
-    /// Of each modified file. An empty one may be only the point of a mount.
+    /// Of each modified file. An empty one may be only the point of a mount, and nothing dates a mode.
     is_left_over: FxHashMap<&'a RepoPath, bool>,
     new_and_left_over: Vec<&'a RepoPath>,
 }
 
 impl<'a> Looks<'a> {
-    fn of(found: &'a Found, seen: &Seen) -> Self {
-        let is_old =
-            |path, local: &Local| seen.changed_at.get(path).is_some_and(|at| local.stamp.written_ms() <= *at);
-        let modified = found
-            .modified
-            .iter()
-            .map(|(path, _, local, _)| (path, local.stamp.size == 0 || is_old(path, local)));
+    fn of(found: &'a Found, seen: &Seen, volumes: &Volumes) -> Self {
+        let is_old = |path, local: &Local| {
+            seen.changed.get(path).is_some_and(|it| local.stamp.written_ms() <= it.at_ms)
+        };
+        let is_passed = |path| {
+            let volume = volumes.place(path).volume;
+            volume != seen.on(path) && seen.changed.get(path).is_some_and(|it| it.has_passed(volume))
+        };
+        let modified = found.modified.iter().map(|(path, was, local, hash)| {
+            (path, local.stamp.size == 0 || was.hash == *hash || is_old(path, local) || is_passed(path))
+        });
         Self {
             absent: found
                 .missing
@@ -228,7 +246,7 @@ impl WorkingCopy {
         tops.extend(
             found.mounts.iter().chain(self.seen.volumes.keys()).cloned().chain([RepoPath::default()]),
         );
-        let looks = LazyCell::new(|| Looks::of(found, &self.seen));
+        let looks = LazyCell::new(|| Looks::of(found, &self.seen, &volumes));
         for top in tops {
             let volume = volumes.place(&top).volume;
             if volume == seen.on(&top) {
@@ -257,9 +275,20 @@ impl WorkingCopy {
             if files.is_empty() || now.contains(&volume) {
                 seen.tops.extend((volume != Volume::Own).then(|| top.clone()));
                 seen.set(&top, volume);
+                for (path, _) in files.keys().zip(&now).filter(|it| *it.1 == volume) {
+                    let (former, changed) = (self.seen.on(path), seen.changed.get_mut(path));
+                    changed
+                        .filter(|it| !it.had_by.contains(&former))
+                        .into_iter()
+                        .for_each(|it| it.had_by.push(former));
+                }
                 files.keys().zip(now).for_each(|(path, volume)| seen.set(path, volume));
             }
             seen.volumes.extend(left);
+        }
+        if seen != self.seen && !self.is_read_only {
+            let differing = found.modified.iter().map(|it| &it.0).chain(found.new.iter().map(|it| &it.0));
+            self.doubt_lands(&Vec::from_iter(differing.filter(|it| seen.on(it) != self.seen.on(it))))?;
         }
         self.keep_seen(seen)
     }
@@ -295,7 +324,7 @@ impl WorkingCopy {
             if tracked.map(|it| it.hash) != before.get(path).map(|it| it.hash)
                 && seen.tops.iter().any(|top| path.is_within(top))
             {
-                seen.changed_at.insert(path.clone(), now);
+                seen.changed.insert(path.clone(), Changed { at_ms: now, had_by: Vec::new() });
             }
         }
         self.keep_seen(seen)

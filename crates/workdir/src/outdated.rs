@@ -52,6 +52,17 @@ impl Key {
         Self::of(&[b"/", &path.0[..]].concat())
     }
 
+    /// For the versions that the copy's own lands have replaced there. To go back to one is as a rule meant.
+    pub fn of_lands(path: &RepoPath) -> Self {
+        Self::of(&[b"//", &path.0[..]].concat())
+    }
+
+    /// For the user's own versions that count as outdated all the same: those of lands, once a volume may have brought
+    /// them back, and an edit as it was before a sync merged it.
+    pub fn of_own(path: &RepoPath) -> Self {
+        Self::of(&[b"///", &path.0[..]].concat())
+    }
+
     fn of(bytes: &[u8]) -> Self {
         Self(*Hash::of(bytes).0.first_chunk().expect("a hash is longer"))
     }

@@ -29,6 +29,14 @@ pub enum Volume {
     Mounted { inode: u64, birth: (i64, u32) },
 }
 
+impl Volume {
+    /// Long ago, unless its disk says otherwise.
+    pub fn born_ms(self) -> u64 {
+        let Self::Mounted { birth: (seconds, nanos), .. } = self else { return 0 };
+        seconds.max(0) as u64 * 1000 + u64::from(nanos / 1_000_000)
+    }
+}
+
 /// A volume, and the path at which it starts.
 #[derive(Clone, Default)]
 pub struct Place {

@@ -1,10 +1,9 @@
 """Files have several edits from before Bob's clone, on main and on a branch. He puts back older versions, one of them edited.
-Those that lack only the last edit look like reverts by hand, so they come with their old times.
 Wrong: a land takes those edits out. Right: each is refused until it is named, and a new rewrite of the last edit lands."""
 
 from desk import *
 
-ada, old, began = up(), numbers(9), time.time()
+ada, old = up(), numbers(9)
 create(ada, dict.fromkeys(["added", "removed", "rewritten", "on-branch"], old) | {"image": b"\0old"})
 for step in range(6):
     ada.land(ada.read("added").append(f"fix {step}\n"), message="Fix")
@@ -22,7 +21,6 @@ stale = {"added": old.replace("<2>\n", "two\n").encode(), "removed": old.encode(
 for copy, files in [(ROOT / "main", stale), (ROOT / "branch", stale | {"on-branch": old.encode()})]:
     for path, text in files.items():
         (copy / path).write_bytes(text)
-        path == "added" or os.utime(copy / path, (began, began))
         status, said = run("land", "-m", "Edit", cwd=copy)
         (status != 0 and "takes back" in str(said)) or verdict(False, copy, path, said)
         cli("sync", "--discard", path, cwd=copy)

@@ -1,10 +1,9 @@
 """A file has grown by a line at a time: on main, by a merge, on a branch and on a release line. Each of those is cloned, and
-each earlier version is put back. The last looks like a revert by hand, so it comes with its old time.
-Wrong: one of them lands. Right: all are refused."""
+each earlier version is put back. Wrong: one of them lands. Right: all are refused."""
 
 from desk import *
 
-ada, began = up(nodes=3, regions=3), time.time()
+ada = up(nodes=3, regions=3)
 create(ada, {"f": numbers(9)})
 
 
@@ -32,7 +31,6 @@ for branch, versions in {
     for number, text in enumerate(versions):
         copy = ROOT / f"{branch}-{number}"
         cli("clone", os.environ["OGV_URL"], copy, "--branch", branch), put(copy / "f", text)
-        number == len(versions) - 1 and os.utime(copy / "f", (began, began))
         status, said = run("land", "-m", "Edit", cwd=copy)
         (status != 0 and "takes back" in str(said)) or verdict(False, branch, number, said)
 verdict(True)

@@ -53,7 +53,10 @@ The store's random faults run a second time with memories that stay, beside empt
 
 - A tally cannot know of a run on another machine. If the first machine returns with its memory and its disk, and no seat that met that run is up, it resumes.
   It and its peer then see just what they would after a pause, so no rule of theirs can tell. A process that was only paused has the same hole, with no tally. So a replaced machine must stay off.
-  To have no new process vote before it has met every seat would close it, and would stop all writes after a reboot beside a missing seat. `replaced-machine-that-returns-vouches-for-no-old-disk.py` shows it, and stays marked.
+  To have no new process vote before it has met every seat would close it, and would stop all writes after a reboot beside a missing seat. So [only one on an empty disk waits](bugs/replaced-machine-that-returns.md), which is how the manual replaces a machine.
+  One on a copy of the disk looks like a reboot. `machine-that-returns-after-its-clone-vouches-for-no-old-disk.py` shows that, and is marked.
+  A tally that expires would close it too, if each start without one waited as long before it voted. That must be longer than a restart, so a reboot beside a missing seat would stop writes for about a minute.
+  To have a seat resume only beside one that has stayed up would fail run L, and would miss a seat that was only cut off.
 - A tally has no checksum. One that is cut short by hand vouches for too much.
 - A snapshot of a virtual machine with its memory takes the tally back too, and is like a pause that has forgotten its end.
 - After a reboot or a loss of power, in a new container, or with a read-only folder, there is no tally. Whole changes are then refused until the third seat or its replacement runs, for the reasons above.

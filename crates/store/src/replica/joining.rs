@@ -132,6 +132,14 @@ impl Replica {
             && !(copies().all(Link::is_caught_up_with) || is_new() || self.has_all_of_a_ready_blank_seat())
     }
 
+    /// How many seats it must have copied from before it votes, itself included. A blank one in a group that has begun may
+    /// replace a machine which still has its tally. That one would resume beside any seat that has not met this.
+    fn seats_to_meet(&self) -> usize {
+        let has_begun = |link: &Link| link.seated && link.session.confirmed && !link.session.was_blank;
+        let may_replace = self.is_blank && self.left.is_none() && self.links.iter().any(has_begun);
+        if may_replace { self.seats } else { self.majority }
+    }
+
     /// A group is founded on the disks of most seats, which an admin has called new. Every other holder learns it from one
     /// that knows.
     fn review_founding(&mut self) {
@@ -251,7 +259,7 @@ impl Replica {
         let seats = || self.links.iter().filter(|link| link.seated);
         let copied = 1 + seats().filter(|link| link.is_caught_up_with()).count();
         let waiting = seats().any(|link| !link.is_caught_up_with() && link.is_reachable(self.now));
-        let begins_voting = !self.standing.voting && copied >= self.majority && !waiting;
+        let begins_voting = !self.standing.voting && copied >= self.seats_to_meet() && !waiting;
         let has_own = |link: &Link| !link.session.unsynced.iter().any(|last| self.lacks(last));
         let complete = copied == self.seats && seats().all(|link| link.session.mutual && has_own(link));
         if begins_voting || (complete && !self.standing.complete) {

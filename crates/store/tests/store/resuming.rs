@@ -67,3 +67,21 @@ async fn a_machine_that_was_replaced_does_not_resume() {
         assert_eq!(health_and_currency(&group).await, ([Health::Recovering, Health::Ready], false));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_disk_on_another_machine_votes_only_once_every_seat_knows_of_it() {
+    for is_other_machine in [false, true] {
+        let mut group = Group::with_memories(3, 3, 0, true).await;
+        group.save(2, 3).await;
+        (0..2).for_each(|node| drop(group.stop(node)));
+        group.disks[0] = MemoryDisk::new(0);
+        if is_other_machine {
+            group.memories[0] = MemoryDisk::new(0);
+        }
+        group.start(0);
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(group.store(0).health() == Health::Starting, is_other_machine);
+        group.start(1);
+        assert_eq!(health_and_currency(&group).await, ([Health::Ready; 2], true));
+    }
+}

@@ -40,9 +40,21 @@ The tally was a late addition. Without it, an older script that empties a region
 - A group that loses most of its disks at once, with their machines, waits for `--new-disk`. Under 0.6 it wrote on.
 - So does a group with two unmarked disks after a loss of power. Its alarm has been up since the second was put in.
 - After all seats' machines have restarted, whole changes need one copy. With `regional` placement, the first region lands none until a partition has healed.
-- An attempt that such a restart has interrupted stays pending until every copy is back, and its files take no whole change. A tester met that at once, with one region down and the first rebooted, so an alarm now names the copy.
-  To go by one copy after some time would end the wait, and void a landed change whenever that copy was the one behind.
+- An attempt that such a restart has interrupted stays pending until every copy is back, and an alarm names the copy.
 - A sound group pays nothing for an edit.
+
+## Stranded attempts
+
+At first such an attempt also kept every whole change out of its files. A tester met that at once, with one region down and the first rebooted.
+
+| Option | Why not |
+|---|---|
+| Void it by one copy's word, after some time | That takes a landed change out of the tree whenever this copy was the one behind, with no rival at all. |
+| Publish it | The missing copy may as well have its `Void`. |
+| **Leave it pending, and let rivals pass** | Built |
+
+To pass is wrong only if the disks are old, the missing copy alone has the `Publish`, and a rival lands meanwhile. In that very state the copy may have whole changes of which the seats have no trace, and rivals pass those already.
+So it widens a hole that takes two faults, by the few attempts that were under way. It opens none in a sound cluster, where the attempt would have been voided on the same words.
 
 ## What is left
 

@@ -1,4 +1,3 @@
-# Known issue: If the machines of all seats of a group restart while a node that copies its packs is down, changes that were landing stay pending, and their files take no whole change. Start or replace the node that the alarm names. [crash or hang]
 """`regional` placement, with one node in each of three regions. North is down, and east's machine restarts while changes land.
 East cannot rule out that its disk is an old one, and that north has the `Publish` of an attempt that is pending.
 Wrong: no change to the files of that attempt lands. Right: they do. CONTROL=1 keeps the machine's memory."""

@@ -231,6 +231,27 @@ fn rivals_that_can_be_made_again_all_land() {
 }
 
 #[test]
+fn a_key_that_calls_a_stale_change_just_remade_displaces_only_what_has_not_stood() {
+    for (age, is_displaced) in [(100, true), (5000, false)] {
+        run(async |world| {
+            let [f, g] = world.start_with([("f", "old"), ("g", "old")]).await;
+            let stale = || world.plan('B', [put(&f, "b"), put(&g, "b")]);
+            let (first, mut second) = (stale().await, stale().await);
+            world.land('A', [put(&g, "a")]).await;
+            world.clock.fetch_add(age, std::sync::atomic::Ordering::Relaxed);
+            second.draft.claiming.first = world.claim('B', first).await.sealed.claim().unwrap().age();
+            for ops in world.by('B').sign(second, "").unwrap().sealed.submissions() {
+                let driving = Some(Driving { is_new: true, publishes: true, ..Driving::default() });
+                let saving = Saving { ops, driving, checked_ms_ago: Some(0), ..Saving::default() };
+                let saved = world.by('B').save(saving).await;
+                assert!(saved.iter().all(Result::is_ok), "{saved:?}");
+            }
+            assert_eq!(world.text("g").await == "b\n", is_displaced);
+        })
+    }
+}
+
+#[test]
 fn a_file_that_is_added_to_a_moved_directory_does_not_stay_behind() {
     let moving = || [Change::MoveDirectory { from: "old".into(), to: "new".into() }];
     run(async |world| {

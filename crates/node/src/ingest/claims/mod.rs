@@ -3,7 +3,8 @@
 //! The node that is sent a change is its `driver`. It saves an attempt, looks for rivals, and asks a `witness` to publish.
 //! The two witnesses of an attempt see to it that no fault leaves it both published and voided. `crossing` shortens the look,
 //! `judgement` says what a trial means, `deferring` lets an older rival go first, `home` says which node may drive,
-//! and `doubts` deals with an attempt whose witness is out of reach. `again` lands a change that a backup has published.
+//! `doubts` deals with an attempt whose witness is out of reach, and `stranded` with one that nobody may end yet.
+//! `again` lands a change that a backup has published.
 
 mod again;
 mod crossing;
@@ -12,11 +13,12 @@ mod doubts;
 mod driver;
 mod home;
 mod judgement;
+mod stranded;
 mod tuning;
 mod turns;
 mod witness;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
@@ -46,6 +48,7 @@ pub struct Claims {
     signed: AtomicU64,
     book: Mutex<witness::Book>,
     doubts: Mutex<doubts::Doubts>,
+    stranded: Mutex<BTreeSet<OpId>>,
     deferrals: deferring::Deferrals,
     last_pack: crossing::LastPack,
     /// When each seat of the home last failed a call that was passed to it.
@@ -81,6 +84,7 @@ impl Claims {
             signed,
             book,
             doubts,
+            stranded: Mutex::default(),
             deferrals,
             last_pack,
             failed_seats: Mutex::default(),

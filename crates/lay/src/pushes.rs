@@ -10,6 +10,8 @@ use ogv_core::{OpId, Result, Signed};
 use ogv_edit::branch::Branch;
 use ogv_transport::Client;
 
+use crate::commits::entered_elsewhere;
+
 /// One work of a push, and what its labels say.
 struct Push<'a> {
     work: &'a Signed,
@@ -70,8 +72,8 @@ pub fn rival_pushes<'a>(works: impl IntoIterator<Item = &'a Signed>) -> BTreeSet
     rivals
 }
 
-/// Whether a push among the works of `branch` has a rival, open or merged, or lacks the push that it goes on from.
-/// `main` is exact.
+/// Whether a push among the works of `branch` has a rival, open or merged, or lacks the push that it goes on from,
+/// or has entries that come by another way too. `main` is exact.
 #[ogv_core::boxed]
 pub async fn pushed_twice(main: &Client, name: &str, branch: &Branch) -> Result<Option<Need>> {
     let pushes = Vec::from_iter(branch.works().iter().filter_map(|it| Push::of(it)));
@@ -106,5 +108,7 @@ pub async fn pushed_twice(main: &Client, name: &str, branch: &Branch) -> Result<
             break;
         }
     }
-    Ok(None)
+    // A dry run has yet to close what it takes the place of.
+    let is_saved = |work: &&Signed| facts.open.as_ref().is_some_and(|it| it.works.contains(&work.id));
+    entered_elsewhere(main, name, &Vec::from_iter(pushes.iter().map(|it| it.work).filter(is_saved))).await
 }

@@ -8,7 +8,7 @@ use ogv_core::RepoPath;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::{Left, Remedy, Rule, rules_of_attributes};
+use crate::{Left, Macros, Remedy, Rule, rules_of_attributes};
 
 /// The tracked file, at the root.
 pub const RULES_PATH: &str = ogv_core::api::RULE_PATHS[1];
@@ -40,8 +40,18 @@ impl Rules {
             start = &start
                 [..start[..ATTRIBUTES_BYTES].iter().rposition(|&byte| byte == b'\n').map_or(0, |at| at + 1)];
         }
-        let gits = rules_of_attributes(&RepoPath::default(), start).join("\n");
-        let ((Self(first), _), (Self(rest), mut faults)) = (Self::parse(gits.as_bytes()), Self::parse(text));
+        let gits = rules_of_attributes(&RepoPath::default(), start, &Macros::of(start));
+        let ((Self(first), skipped), (Self(rest), mut faults)) =
+            (Self::parse(gits.join("\n").as_bytes()), Self::parse(text));
+        // At the limit, one fault stands for all that follow.
+        let faulty = skipped.iter().filter_map(|it| gits.get(it.line? as usize));
+        let mut unread = faulty.chain(gits.iter().skip(first.len() + skipped.len()));
+        if let Some(rule) = unread.find(|it| !it.starts_with('!')) {
+            let reason = format!(
+                "it is saved, but its line for `{rule}` marks no file: that is no glob, or is past the limit of {RULES} lines and {RULES_BYTES} bytes about merging; put a rule in {RULES_PATH}"
+            );
+            faults.push(Left { path: crate::ATTRIBUTES_NAME.into(), line: None, reason });
+        }
         if start.len() < attributes.len() {
             let index = ogv_core::count_lines(start);
             let reason = format!(

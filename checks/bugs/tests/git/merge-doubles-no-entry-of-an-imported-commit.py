@@ -1,8 +1,6 @@
 """Bob pushes a commit with an entry to a branch of ogv's, and to the old Git server. That is imported, and the branch is submitted.
 Wrong: main has the entry twice. Right: once. CONTROL=1 submits before the import."""
 
-# Known issue: If a commit is imported while its push is open on a branch, merging that branch adds a list's entry again. Close the branch instead. [wrong answer]
-
 from pushing import *
 
 ada, old = up(), ROOT / "old"

@@ -1,8 +1,6 @@
 """With `regional` placement, two clones push one commit with an entry while a region is cut off, each to a branch of another name.
 Wrong: both are merged, and main has the entry twice. Right: once. CONTROL=1 cuts nothing off."""
 
-# Known issue: If one commit is pushed to two branches on two sides of a partition, both can be merged, and a list gets its entry twice. Close one. [wrong answer]
-
 from pushing import *
 
 confine()

@@ -34,6 +34,11 @@ fn password(value: &str) -> Option<&str> {
     user.split_once(':').map(|it| it.1).filter(|it| !it.is_empty()).or(token)
 }
 
+/// A program may print it as it sends it.
+fn spellings(password: &str) -> [String; 2] {
+    [password.into(), percent_encoding::percent_decode_str(password).decode_utf8_lossy().into()]
+}
+
 impl Variables {
     /// Those that are `named`, and the common ones that have no password. An unconfined test gets `all`. None has the
     /// signer's secret.
@@ -58,7 +63,7 @@ impl Variables {
                 && !signer.is_in(text.as_bytes())
                 && !signer.is_in(joined.as_bytes())
             {
-                secrets.extend(password.map(String::from));
+                secrets.extend(password.into_iter().flat_map(spellings));
                 let lines = text.lines().map(str::trim).filter(|it| is_named && it.len() >= SHORTEST_SECRET);
                 secrets.extend(lines.map(String::from));
                 passed.push((name, value));
@@ -95,4 +100,10 @@ fn a_secret_is_blanked_also_where_the_record_starts_within_it() {
     assert_eq!(variables.blanked(b"P@ss/word, or P@ss/word.", 4), "***, or ***.");
     assert_eq!(password("https://user@host:80"), None);
     assert_eq!(password("https://a-long-token:@host:80"), Some("a-long-token"));
+}
+
+#[test]
+fn a_password_is_blanked_without_its_escapes_too() {
+    let secrets = spellings(password("http://ci:P%40ss%2Fword@proxy:3128").unwrap()).into();
+    assert_eq!(Variables { passed: Vec::new(), secrets }.blanked(b"P@ss/word P%40ss%2Fword", 0), "*** ***");
 }

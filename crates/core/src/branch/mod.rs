@@ -25,6 +25,8 @@ use crate::{
 
 /// On each work of a push from Git, the id of its tip. With what it rests on, it stands for all that its author has on the branch.
 pub const PUSH_LABEL: &str = "git.pushed";
+/// Starts a label for each of its oldest commits, which ends in that one's id.
+pub const WITH_LABEL: &str = "git.with.";
 /// On one that rests on work of that branch, the number of the last such.
 pub const KEPT_LABEL: &str = "git.kept";
 /// On one that goes on from an earlier push, the last work of that.

@@ -62,6 +62,10 @@ pub enum Need {
     },
     /// It has a push from Git that another, which may have the same commits, has crossed.
     OnePush,
+    /// It has a push with a list's entry, whose commit main has already, or would get first from that open branch.
+    NewCommits {
+        open_on: Option<String>,
+    },
 }
 
 impl Need {
@@ -106,6 +110,10 @@ impl Need {
             Need::OnePush => {
                 format!("push again, after a rebase if main has one of them, or run `ogv close {branch}`")
             }
+            Need::NewCommits { open_on: Some(other) } => format!("close {other} or {branch}"),
+            Need::NewCommits { .. } => {
+                format!("rebase onto the mirror and push again, or run `ogv close {branch}`")
+            }
             Need::MakesRoom { .. } => "see `ogv conflicts --branch main`, and decide that first".into(),
             Need::Approvals { .. } => {
                 format!("ask a reviewer who wrote none of it to run `ogv approve {branch}`")
@@ -136,7 +144,7 @@ impl Need {
         let all = Vec::from_iter(needs.iter().map(Need::to_string)).join(", and ");
         let hint = needs.first()?.hint(branch);
         // No right would help with that.
-        let code = if matches!(needs, [Need::MakesRoom { .. } | Need::OnePush]) {
+        let code = if matches!(needs, [Need::MakesRoom { .. } | Need::OnePush | Need::NewCommits { .. }]) {
             Code::Invalid
         } else {
             Code::Forbidden
@@ -172,6 +180,12 @@ impl fmt::Display for Need {
                 write!(out, "it moves the protected {from:?} to {to:?}, which has no rule that asks the same")
             }
             Need::FewerFiles { excess } => write!(out, "it adds {excess} more files than one merge can"),
+            Need::NewCommits { open_on: Some(other) } => {
+                write!(out, "a commit of it is open on {other} too, and a list would get its entry twice")
+            }
+            Need::NewCommits { .. } => {
+                write!(out, "main has a commit of it already, and a list would get its entry twice")
+            }
             Need::OnePush => {
                 write!(
                     out,

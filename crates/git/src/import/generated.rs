@@ -1,43 +1,53 @@
 //! Brings what the `.gitattributes` of directories say of merging into `.ogvrules`. Clients read the root's themselves.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use ogv_client::{ATTRIBUTES_NAME, Change, Client, RULES_PATH, Rules, Wish, by_name, rules_of_attributes};
+use ogv_client::{
+    ATTRIBUTES_NAME, Change, Client, Macros, RULES_PATH, Rules, Wish, by_name, rules_of_attributes,
+};
 use ogv_core::api::Target;
-use ogv_core::{Code, Entry, FileView, Mode, RepoPath, Result, Wanted};
+use ogv_core::{Code, Entry, FileView, Mode, RepoPath, Result, Wanted, split_lines};
 
 /// Files that are read at once.
 const BATCH: usize = 64;
 
-/// Lands the rules that are missing, unless they bear on no text: the tree then stays just as Git has it.
+/// By this it knows its own lines.
+const MESSAGE: &str = "Mark the files that Git never merges";
+
+/// Lands the rules in place of those that it has landed before, unless that bears on no text: the tree then stays just as
+/// Git has it.
 pub(super) async fn bring_rules(client: &Client) -> Result<()> {
     let found = client.search_all(&by_name(&format!("*/**/{ATTRIBUTES_NAME}"), Vec::new()), None).await?;
     let mut paths = Vec::from_iter(found.files.into_iter().map(|it| it.path));
     // The deeper overrules.
     paths.sort_by_key(|path| path.directories().count());
-    let (mut lines, mut directories) = (Vec::new(), Vec::new());
+    let read = async |path| match client.read_path(path).await {
+        Err(error) if error.code == Code::NotFound => Ok(None),
+        view => view.map(Some),
+    };
+    let (attributes, old) = futures::try_join!(read(ATTRIBUTES_NAME), read(RULES_PATH))?;
+    let attributes = attributes.map(|view| view.lines.text).unwrap_or_default();
+    let (macros, mut lines, mut directories) = (Macros::of(&attributes), Vec::new(), Vec::new());
     for path in paths {
         let Some(directory) = path.directories().max() else { continue };
-        let rules = rules_of_attributes(&directory, &client.read_path(path).await?.lines.text);
+        let rules = rules_of_attributes(&directory, &client.read_path(path).await?.lines.text, &macros);
         directories.extend((!rules.is_empty()).then_some(directory));
         lines.extend(rules);
     }
-    if lines.is_empty() {
-        return Ok(());
-    }
-    let old = match client.read_path(RULES_PATH).await {
-        Err(error) if error.code == Code::NotFound => None,
-        view => Some(view?),
+    let [brought, own] = match &old {
+        Some(view) => brought_and_own(client, view).await?,
+        None => Default::default(),
     };
-    let own = old.as_ref().map_or("".into(), |view| String::from_utf8_lossy(&view.lines.text));
+    if brought.lines().any(|had| lines.iter().all(|it| it != had)) {
+        directories = vec![RepoPath::default()];
+    }
     lines.retain(|line| own.lines().all(|had| had.trim() != line));
     // Those that people have written come last, and so overrule.
-    let text = format!("{}\n{own}", lines.join("\n"));
-    let attributes = client.read_path(ATTRIBUTES_NAME).await.map(|view| view.lines.text);
-    let attributes =
-        attributes.or_else(|it| if it.code == Code::NotFound { Ok("".into()) } else { Err(it) })?;
-    let [before, after] = [&*own, &text].map(|text| Rules::of(&attributes, text.as_bytes()).0);
+    let text = String::from_iter(lines.into_iter().map(|it| it + "\n").chain([own]));
+    let had = old.as_ref().map_or(&[][..], |view| &view.lines.text);
+    let [before, after] = [had, text.as_bytes()].map(|text| Rules::of(&attributes, text).0);
     let differs = |path: &RepoPath| before.is_generated(path) != after.is_generated(path);
     if !has_text(client, directories, differs).await? {
         return Ok(());
@@ -47,7 +57,26 @@ pub(super) async fn bring_rules(client: &Client) -> Result<()> {
         None => Change::Create(Entry { path: RULES_PATH.into(), mode: Mode::File }, text.into()),
     };
     let plan = client.plan(vec![change]).await?;
-    client.land(plan, "Mark the files that Git never merges").await.map(drop)
+    client.land(plan, MESSAGE).await.map(drop)
+}
+
+/// The lines of the rules that imports have landed, and the others.
+async fn brought_and_own(client: &Client, view: &FileView) -> Result<[String; 2]> {
+    let writers =
+        Vec::from_iter(view.lines.origins.iter().map(|run| (view.source(run.edit).edit.op, run.count)));
+    let mut ops = BTreeSet::from_iter(writers.iter().map(|it| it.0));
+    for (signed, _) in client.operations(&Vec::from_iter(ops.iter().copied())).await? {
+        if signed.op.message != MESSAGE {
+            ops.remove(&signed.id);
+        }
+    }
+    let is_own =
+        writers.iter().flat_map(|(op, count)| std::iter::repeat_n(!ops.contains(op), *count as usize));
+    let mut parts = <[String; 2]>::default();
+    for (line, is_own) in split_lines(&view.lines.text).zip(is_own) {
+        parts[usize::from(is_own)] += &String::from_utf8_lossy(line);
+    }
+    Ok(parts)
 }
 
 /// Whether a file of text in one of the directories passes.

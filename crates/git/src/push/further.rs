@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use ogv_client::{Rules, Snapshot};
 use ogv_core::api::{Changed, Target};
-use ogv_core::{EditId, FileId, OpId, RepoPath, Result, Wanted, fail, split_lines};
-use ogv_edit::diff_lines;
+use ogv_core::{EditId, Entry, FileId, FileView, OpId, RepoPath, Result, Wanted, fail, split_lines};
+use ogv_edit::{Sketch, diff_lines, pair_moves};
 
 use super::changes::Trees;
+use crate::source::Version;
 
 /// The pushes that one goes on from.
 pub struct Earlier {
@@ -40,6 +41,20 @@ pub fn cannot_go_on<T>() -> Result<T> {
 }
 
 impl Trees<'_> {
+    /// As the ends of a move are.
+    fn is_like(&self, old: &FileView, new: &Version) -> Result<bool> {
+        let path = &new.entry.path;
+        let sketches = || {
+            Result::<_>::Ok([
+                Sketch::new(path, &old.lines.text),
+                Sketch::new(path, &self.local.object(new.blob)?),
+            ])
+        };
+        Ok(self.is_same(old, new)?
+            || old.lines.blob.is_none()
+                && sketches().map(|[old, new]| !pair_moves(&[old], &[new], &[]).is_empty())?)
+    }
+
     pub(super) async fn footing(&self, earlier: &Earlier) -> Result<Footing> {
         let at = earlier.tree.branch_at().await?;
         let own = |file| at.branch().edits(file).filter(|it| earlier.works.contains(&it.id.op));
@@ -66,10 +81,13 @@ impl Trees<'_> {
         let mut anew = BTreeSet::from_iter(at.contested().await?.into_iter().map(|it| it.0));
         anew.retain(|&file| changed.iter().find(|it| it.file == file).map_or(moved.is_empty(), is_apart));
         for ((file, old), pushed) in of_base.into_iter().zip(old).zip(pushed) {
-            let mut found = None;
-            for entry in file.before.iter().filter(|it| users[&it.path] == 1).chain(&file.after) {
-                found = self.local.file(self.tip, &entry.path)?.or(found);
-            }
+            let at_tip =
+                |entry: Option<&Entry>| entry.map_or(Ok(None), |it| self.local.file(self.tip, &it.path));
+            let found = match at_tip(file.before.as_ref().filter(|it| users[&it.path] == 1))? {
+                // Once it is back at its old path, what has the new one is a copy.
+                Some(back) if ends(file).len() == 1 || self.is_like(&old, &back)? => Some(back),
+                back => at_tip(file.after.as_ref())?.or(back),
+            };
             let is_as_pushed = match &found {
                 Some(new) => self.is_same(&pushed, new)?,
                 None => file.after.is_none(),

@@ -2,13 +2,12 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use futures::TryStreamExt;
 use futures::future::try_join_all;
 use gix::ObjectId;
 use ogv_client::Client;
-use ogv_core::api::{LogFilter, Summary};
-use ogv_core::branch::PUSH_LABEL;
+use ogv_core::api::Summary;
 use ogv_core::{Code, Result, Signed, Token, fail};
+use ogv_lay::{as_oldest, as_tip, pushed_commits, works_with};
 
 use super::local::Local;
 use crate::export::trailers::{self, OWN_EMAIL};
@@ -19,8 +18,6 @@ use crate::source::Commit;
 const AHEAD: usize = 32;
 /// An operation has only so many labels.
 const MOST_OLDEST: usize = 16;
-/// Starts the label of each of them.
-const WITH: &str = "git.with.";
 
 /// A commit that says that it has a tree of ogv's. Each file that a push changes is checked against that.
 pub struct Base {
@@ -183,15 +180,6 @@ impl History {
     }
 }
 
-fn as_tip(id: ObjectId) -> (String, String) {
-    (PUSH_LABEL.into(), id.to_string())
-}
-
-/// The id is in the key, as a push with merges may have several.
-pub fn as_oldest(id: ObjectId) -> (String, String) {
-    (format!("{WITH}{id}"), "oldest".into())
-}
-
 /// The commits that have brought a work's lines, if it is a push. Those of one that was replaced came with the next merge.
 pub async fn commits_behind(client: &Client, work: &Signed) -> Result<Vec<ObjectId>> {
     let mut commits = Vec::from_iter(commits_of(work));
@@ -212,13 +200,7 @@ pub async fn commits_behind(client: &Client, work: &Signed) -> Result<Vec<Object
 }
 
 fn commits_of(work: &Signed) -> impl Iterator<Item = ObjectId> {
-    let oldest = work.op.labels.keys().filter_map(|it| it.strip_prefix(WITH));
-    oldest.chain(work.op.labels.get(PUSH_LABEL).map(String::as_str)).filter_map(|it| it.parse().ok())
-}
-
-pub async fn works_with(now: &Client, label: (String, String)) -> Result<Vec<Summary>> {
-    let filter = LogFilter { on_branches: true, labels: [label].into(), ..LogFilter::default() };
-    now.log_pages(filter, None).map_ok(|page| page.items).try_concat().await
+    pushed_commits(work).filter_map(|it| it.parse().ok())
 }
 
 pub fn short(id: ObjectId) -> String {

@@ -12,8 +12,9 @@ use ogv_core::{
     Code, Edit, FileId, FileView, Hash, OpId, Piece, RepoPath, Result, Signed, Source, Token, Wanted,
     split_lines,
 };
+use ogv_lay::{as_oldest, works_with};
 
-use super::history::{History, as_oldest, short, works_with};
+use super::history::{History, short};
 use super::pulls::Landing;
 use super::works::{is_own, works_on};
 use super::{BRANCH, FOR_MAIN, Refusal, Step, branch};

@@ -8,6 +8,7 @@ use std::sync::LazyLock;
 use aho_corasick::{AhoCorasick, AhoCorasickKind, MatchKind};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD_NO_PAD;
+use flate2::bufread::{DeflateDecoder, MultiGzDecoder};
 use memchr::memmem;
 use ogv_core::{RepoPath, Result, SecretKey, fail};
 
@@ -30,6 +31,8 @@ static ENCODED: LazyLock<AhoCorasick> = LazyLock::new(|| {
 const BEFORE: [usize; 3] = [0, 2, 3];
 /// A long file is read in pieces of this size.
 const PIECE: u64 = 4 << 20;
+/// Of a compressed file one piece is unpacked, and no more than so many times its size.
+const MOST_GROWTH: u64 = 32;
 
 fn search(words: &[&str]) -> AhoCorasick {
     let mut builder = AhoCorasick::builder();
@@ -43,7 +46,10 @@ pub fn refuse_our_own(path: &RepoPath, bytes: &[u8], own: OwnKey) -> Result<()> 
     // Published test vectors are pairs too, but have no format.
     let is_ours = |secret: &Secret| secret.has_format() && (secret.has_public() || secret.is_of_cluster());
     let is_in = |bytes: &[u8]| secrets(bytes).any(|it| is_ours(&it));
-    if own.is_in(bytes) || bytes.len() > 2 * DIGITS && (is_in(bytes) || decoded(bytes).any(|it| is_in(&it))) {
+    let has_key = |bytes: &[u8]| {
+        own.is_in(bytes) || bytes.len() > 2 * DIGITS && (is_in(bytes) || decoded(bytes).any(|it| is_in(&it)))
+    };
+    if has_key(bytes) || unpacked(bytes).is_some_and(|it| has_key(&it)) {
         fail!(
             Invalid, "{path:?} holds a private key of ogv's, which every reader would get, so nothing has landed";
             "keep it elsewhere, or in a working copy name it in .gitignore"
@@ -113,6 +119,28 @@ fn secrets(bytes: &[u8]) -> impl Iterator<Item = Secret> {
 /// In lower case, and with UTF-16's Latin letters as ASCII.
 fn plain(bytes: &[u8]) -> Vec<u8> {
     bytes.iter().filter(|byte| **byte != 0).map(u8::to_ascii_lowercase).collect()
+}
+
+/// The start of what a gzip or zip file holds. Damage only ends that.
+fn unpacked(bytes: &[u8]) -> Option<Vec<u8>> {
+    const MEMBER: &[u8] = b"PK\x03\x04";
+    let (mut all, mut room) = (Vec::new(), PIECE.min(MOST_GROWTH * bytes.len() as u64));
+    if bytes.starts_with(b"\x1f\x8b") {
+        MultiGzDecoder::new(bytes).take(room).read_to_end(&mut all).ok();
+        return Some(all);
+    }
+    let mut decoder = DeflateDecoder::new(bytes.strip_prefix(MEMBER)?);
+    for member in memmem::find_iter(bytes, MEMBER).map(|at| &bytes[at..]) {
+        // Its head has 30 bytes, and ends with the lengths of the two fields that follow.
+        let length = |at: usize| Some(usize::from(u16::from_le_bytes(*member.get(at..)?.first_chunk()?)));
+        let Some(data) = (|| member.get(30 + length(26)? + length(28)?..))().filter(|_| room > 0) else {
+            break;
+        };
+        decoder.reset(data);
+        decoder.by_ref().take(room).read_to_end(&mut all).ok();
+        room = room.saturating_sub(decoder.total_in().max(decoder.total_out()).max(BESIDE as u64));
+    }
+    Some(all)
 }
 
 /// What may be key files in Base64, as a manifest of secrets has them.

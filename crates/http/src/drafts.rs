@@ -28,6 +28,8 @@ const MOVED_FILES: usize = 100_000;
 const READ_BYTES: usize = 256 << 20;
 /// About what a line takes while two texts are compared.
 const LINE_BYTES: usize = 64;
+/// So many take too little to ask for the rules.
+const FEW_LINES: u32 = 1 << 15;
 /// And each directory above a new path, while the draft is planned.
 const DIRECTORY_BYTES: usize = 64;
 
@@ -327,6 +329,13 @@ impl Wish {
                 _ => 0,
             });
             client.count_for_good(weights.sum())?;
+            // Any edit of a generated file spends every line.
+            if view.total_lines > FEW_LINES
+                && steps.iter().any(|it| matches!(it, Step::Splice(..)))
+                && client.rules().await?.is_generated(&view.last_entry.path)
+            {
+                client.count_for_good(weight_of_lines(&view.lines.text))?;
+            }
             changes.extend(steps.into_iter().map(|step| Change::To(view.clone(), step)));
         }
         for NewFile { path, text, mode } in create {

@@ -53,7 +53,7 @@ async fn members_fill_each_others_gaps_when_the_writer_is_cut_off_or_gone() {
 
 #[tokio::test(start_paused = true)]
 async fn an_emptied_node_is_recovering_until_it_has_heard_from_the_only_other_holder() {
-    let mut group = Group::new(4, 3, 0).await;
+    let mut group = Group::with_memories(4, 3, 0, true).await;
     group.cut(&[(0, 2), (2, 0), (1, 2), (2, 1)]);
     let saved = group.save(0, 5).await;
 
@@ -70,7 +70,7 @@ async fn an_emptied_node_is_recovering_until_it_has_heard_from_the_only_other_ho
 
 #[tokio::test(start_paused = true)]
 async fn a_node_that_is_catching_up_does_not_vote() {
-    let mut group = Group::new(5, 3, 0).await;
+    let mut group = Group::with_memories(5, 3, 0, true).await;
     group.tuning.fetch_bytes = 1;
     let history = group.save(2, 400).await;
     group.settle().await;

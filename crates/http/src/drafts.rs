@@ -334,7 +334,7 @@ impl Wish {
                 && steps.iter().any(|it| matches!(it, Step::Splice(..)))
                 && client.rules().await?.is_generated(&view.last_entry.path)
             {
-                client.count_for_good(weight_of_lines(&view.lines.text))?;
+                client.count_for_good(LINE_BYTES * view.total_lines as usize)?;
             }
             changes.extend(steps.into_iter().map(|step| Change::To(view.clone(), step)));
         }

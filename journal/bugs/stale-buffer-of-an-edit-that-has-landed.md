@@ -6,7 +6,7 @@ Area: Working copies
 
 **Cause.** The guard knew only the version from before both edits. The stale file had one of the two changes since then, its author's own, and so passed for current.
 
-**Fix.** A sync that merges a file also notes that file as it was. It is filed apart, since the rule for a few lines that were typed twice would refuse every merged file.
+**Fix.** A sync that merges a file also notes that file as it was. It counts once the file has landed. At first it counted at once, and a random test of working copies had a sound land refused, in which the author had rewritten the merged line.
 
 **Test.** `checks/bugs/tests/copies/stale-buffer-of-an-edit-that-has-landed-reverts-nothing.py`.
 

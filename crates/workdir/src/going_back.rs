@@ -96,16 +96,26 @@ impl WorkingCopy {
         let before = self.index.get(updates.keys().cloned())?;
         let replaced =
             before.iter().filter(|(path, was)| updates[*path].is_none_or(|it| it.hash != was.hash));
-        Outdated::of(&self.home).note(replaced.map(|(path, was)| (Key::of_lands(path), was.hash)))
+        let (replaced, outdated) = (Vec::from_iter(replaced), Outdated::of(&self.home));
+        outdated.note(replaced.iter().map(|(path, was)| (Key::of_lands(path), was.hash)))?;
+        let counted = self.count_own(&Vec::from_iter(replaced.iter().map(|it| it.0)), Key::of_merges)?;
+        outdated.forget(counted.into_iter())
     }
 
     /// For files that are first seen on a volume as they differ. It may have been filled before the copy's own lands.
     pub(crate) fn doubt_lands(&self, paths: &[&RepoPath]) -> Result<()> {
+        self.count_own(paths, Key::of_lands).map(drop)
+    }
+
+    /// Makes outdated versions of those that these paths have under `key`, and gives their records there.
+    fn count_own(&self, paths: &[&RepoPath], key: fn(&RepoPath) -> Key) -> Result<Vec<(Key, Hash)>> {
         let outdated = Outdated::of(&self.home);
-        let landed = outdated.versions(paths.iter().map(|it| Key::of_lands(it)))?;
-        outdated.note(paths.iter().flat_map(|path| {
-            landed[&Key::of_lands(path)].iter().rev().map(|hash| (Key::of_own(path), *hash))
-        }))
+        let versions = outdated.versions(paths.iter().map(|it| key(it)))?;
+        let all = || {
+            paths.iter().flat_map(|path| versions[&key(path)].iter().rev().map(move |hash| (*path, *hash)))
+        };
+        outdated.note(all().map(|(path, hash)| (Key::of_own(path), hash)))?;
+        Ok(all().map(|(path, hash)| (key(path), hash)).collect())
     }
 
     fn merge_in(&self, (candidate, verdict): &(Candidate, Verdict)) -> Result<Option<Merge>> {
@@ -160,7 +170,7 @@ impl WorkingCopy {
             if let Some(ours) = ours.as_ref().filter(lacks_some) {
                 let hash = Hash::of(ours);
                 self.bases.keep(&hash, Content::Text(ours.clone()));
-                records.push((Key::of_own(&now.entry.path), hash));
+                records.push((Key::of_merges(&now.entry.path), hash));
             }
             let seen = ours
                 .filter(|_| merge.offers_a_choice)

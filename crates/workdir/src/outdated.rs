@@ -57,8 +57,13 @@ impl Key {
         Self::of(&[b"//", &path.0[..]].concat())
     }
 
+    /// For edits as they were before a sync merged them, until the file lands.
+    pub fn of_merges(path: &RepoPath) -> Self {
+        Self::of(&[b"////", &path.0[..]].concat())
+    }
+
     /// For the user's own versions that count as outdated all the same: those of lands, once a volume may have brought
-    /// them back, and an edit as it was before a sync merged it.
+    /// them back, and those of merges, once the file has landed.
     pub fn of_own(path: &RepoPath) -> Self {
         Self::of(&[b"///", &path.0[..]].concat())
     }

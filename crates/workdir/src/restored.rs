@@ -23,7 +23,7 @@ impl WorkingCopy {
                 fail!(
                     Invalid,
                     "this working copy has seen work that is newer than the backup from which the cluster at {url} was restored, \
-                     so it stays as it is, even if that work has been imported since. Clone it anew, and copy over the files that have \
+                     so it stays as it is, even if that work has been imported since. So clone it anew, and copy over the files that have \
                      your edits or work that the backup missed. Check in `ogv diff` there that no newer work is undone, and land"
                 );
             }

@@ -26,7 +26,7 @@ So a file may weigh one budget, which is a quarter of the node's limit.
 
 **What is left.**
 
-- A node with a `ulimit` of 1 GiB aborted after several inputs near its limits, [which is mended](bugs/arenas-keep-a-small-nodes-addresses.md). So did one under 80 HTTP lists at once, after a refused change of over 262,144 files had staged its parts. That was seen once.
+- A node with a `ulimit` of 1 GiB aborted after several inputs near its limits, [which is probably mended](bugs/arenas-keep-a-small-nodes-addresses.md). So did one under 80 HTTP lists at once, after a refused change of over 262,144 files had staged its parts. That was seen once.
 - A change is still applied in one batch. One that an earlier release saved, and that is too wide for a node, needs more memory there.
 - Every node keeps each file's ends, each tag and each open conflict in memory. Those grow with the repository, by a bounded size each.
 - The parts of one change are added up by the node that takes them. A program that signs by itself and sends each part elsewhere is held only to the file's weight so far.

@@ -8,6 +8,6 @@ Area: Crashes and limits
 
 **Fix.** An allocation that fails purges all arenas, and is tried in each. One arena for all would have done too, but at a cost to every allocation.
 
-**Test.** `checks/bugs/tests/limits/several-inputs-at-the-limits-stop-no-small-node.py`.
+**Test.** `checks/bugs/tests/limits/several-inputs-at-the-limits-stop-no-small-node.py` passed in two runs of two on two cores. It takes four where it can, and each thread counts against the cap, so it stays marked as a race until it has passed there.
 
 **Cost.** One comparison for each allocation.

@@ -51,6 +51,7 @@ async fn read(cluster: &Running, token: &Token, file: EditId, wanted: Wanted) ->
         FileAnswer::View(view) => *view,
         FileAnswer::Image { head, update } => {
             Picture::updated(None, &update).unwrap().fill(*head, wanted.lines).unwrap()
+        FileAnswer::Crowded { .. } => panic!("only a watch is answered in short"),
         }
     }
 }

@@ -43,9 +43,18 @@ Versions are counted apart, and go by how long their file has been idle. That is
 
 ## Results
 
-The machine was far too busy to time on, so these are counts and shares. Each is from one run.
+Each is from one run. The small ones were on three cores of a machine that was far too busy to time on, so they are counts.
 
-RESULTS
+| Load | Patches reduced for each saved operation, on three nodes | Before | After |
+|---|---|---|---|
+| `peak` at 1,000 a second, 3,000 files, 64 KiB of cache for each | In its first half minute; its fourth; its sixth | 12; 71; 90 | 11; 10; 15 |
+| `fleet` at 600 a second, 6,000 files, the same | In its second minute; its fifth; its ninth | 25; 113; 1,045, for each that landed of an earlier and easier load | 12; 12; 124 to 252 |
+| Eight crowded files, 16 MiB, one node | For a held edit, with 3,200 conflicts open | 57 | 2, and the same with 8,000 |
+
+The changes were not measured one by one, but the counts tell them apart. In the first load, 99% of the changed files in checkouts came from leaves until those had filled their part, and under one link an operation was replayed or rewound.
+**`fleet` still declines once its cache is full.** It was starved of processor time, so its open conflicts rose from the start, to 8,000. A contested track is never packed, and those came to 85 KB each.
+
+At full size, in the tenth minute of `peak`, leaves served 97% or more of those files on all nodes but one, which had been restarted. They took 0.6 to 1.0 GB a node. Checkouts took 0.15 cores in the first 80 s, where an earlier run on twice the machines took 0.5.
 
 ## Wrong guesses
 
@@ -58,4 +67,5 @@ RESULTS
 - A cut that has a later link of a file and lacks an earlier one is read the old way. So is one that falls among links which a track took together, and one from before the node's start. `view_missed_past_texts_total` counts those.
 - Compressing the leaves is 2% of a node's time. LZ4 would take perhaps a third of that, and keep fewer minutes in the same memory.
 - The dearest step in the view is now bringing a track level with its image when a conflict needs it: 6.5% of a node in the model. Those links are reduced twice, but never more often.
+- Packing the tracks of files with only a few conflicts would let a full cache hold more of them.
 - A read of the past with authors or conflicts still rewinds or replays.

@@ -161,3 +161,17 @@ fn a_file_that_a_claim_has_created_is_read_with_no_track_left_over() {
     assert_eq!(read.lines.text, scene.read(file).lines.text);
     assert_eq!(metric(&scene.view, "view_cached_tracks"), 0.0);
 }
+
+#[test]
+fn a_second_list_of_conflicts_loads_no_file() {
+    let mut scene = Scene::new();
+    scene.add_files(10, 3).into_iter().for_each(|file| scene.contend(file, 0, 2));
+    scene.view.limit_caches(0);
+    scene.view.limit_caches(8);
+    let costs = [(); 2].map(|()| {
+        let before = metric(&scene.view, "view_missed_files_total");
+        assert_eq!(scene.view.conflicted(&sought(), &scene.view.now().unwrap()).unwrap().items.len(), 10);
+        metric(&scene.view, "view_missed_files_total") - before
+    });
+    assert_eq!(costs, [10.0, 0.0]);
+}

@@ -53,6 +53,7 @@ Each is from one run. The small ones were on three cores of a machine that was f
 
 The changes were not measured one by one, but the counts tell them apart. In the first load, 99% of the changed files in checkouts came from leaves until those had filled their part, and under one link an operation was replayed or rewound.
 **`fleet` still declines once its cache is full.** It was starved of processor time, so its open conflicts rose from the start, to 8,000. A contested track is never packed, and those came to 85 KB each.
+Lists also drew each conflicted file's image again for every page, which was about a tenth of the late profile. They keep it now, but that load has not been run since.
 
 At full size, in the tenth minute of `peak`, leaves served 97% or more of those files on all nodes but one, which had been restarted. They took 0.6 to 1.0 GB a node. Checkouts took 0.15 cores in the first 80 s, where an earlier run on twice the machines took 0.5.
 
@@ -67,5 +68,7 @@ At full size, in the tenth minute of `peak`, leaves served 97% or more of those 
 - A cut that has a later link of a file and lacks an earlier one is read the old way. So is one that falls among links which a track took together, and one from before the node's start. `view_missed_past_texts_total` counts those.
 - Compressing the leaves is 2% of a node's time. LZ4 would take perhaps a third of that, and keep fewer minutes in the same memory.
 - The dearest step in the view is now bringing a track level with its image when a conflict needs it: 6.5% of a node in the model. Those links are reduced twice, but never more often.
+- A crowded file's image lists the gaps that its held edits watch, though the view never lets it take a patch. That is 2 to 4% of the busiest nodes. Commit `099554ef` left the list out past four conflicts.
+  It was taken back, as an image by itself then took fewer patches than its test asks for. The view should say that it needs no list.
 - Packing the tracks of files with only a few conflicts would let a full cache hold more of them.
 - A read of the past with authors or conflicts still rewinds or replays.

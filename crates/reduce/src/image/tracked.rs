@@ -70,9 +70,6 @@ impl Track {
 }
 
 impl Image {
-    /// With so many conflicts open, a file's track is needed again at once, so it takes every patch as that comes.
-    pub const CROWDED: u32 = 4;
-
     /// Of a content track, which need not have been kept until the image is next given a patch that it cannot take.
     pub fn of(track: &Track, archive: &dyn Archive) -> Result<Image> {
         let mut image = Image::empty(track.records.file);
@@ -206,7 +203,7 @@ fn step_of(reader: &mut Reader, spliced: &[Spliced], room: u64) -> Result<Option
 /// The live gaps that held edits would spend, and the gaps of their twins.
 fn watched(reader: &mut Reader) -> Result<Option<Vec<Span>>> {
     let (ledger, mut spans) = (&reader.track.ledger, Vec::<Span<Ref>>::new());
-    if ledger.conflicts.len() >= Image::CROWDED as usize || ledger.edits().nth(MOST_WATCHED).is_some() {
+    if ledger.edits().nth(MOST_WATCHED).is_some() {
         return Ok(None);
     }
     for edit in ledger.edits() {

@@ -28,7 +28,7 @@ Testers and readers left these suspicions of lost work or wrong answers, with no
 
 | Suspicion | Why |
 |---|---|
-| After an undone decision, a second keep removes the first one's line. | [Most forms are fixed](bugs/rarer-differences-after-a-detour.md). One has the script `decisions/second-keep-is-the-same-after-an-undone-decision.py`. |
+| After an undone decision, a second keep removes the first one's line. | [Most forms are fixed](bugs/rarer-differences-after-a-detour.md). So is [the last one](bugs/undone-decision-passes-for-a-rival.md). |
 | `accept-loss` gives up a revocation. | [It does](bugs/rescue-leaves-an-admin.md) if no admin would be left, and lists it. |
 | A held change to 500,000 files never answers. | [One cause is fixed](bugs/long-trial-of-a-wide-change-displaces-nothing.md). The answer still takes minutes. |
 | A conditional change lands though its condition has failed. | [That was narrowed](bugs/if-unchanged-sees-a-last-moment-edit.md) to an edit in its last round trip, or two seconds if a witness fails. The tree is then as if the edit had come just after. |

@@ -35,6 +35,6 @@ Area: Undo
 - A keep that is shown an undone decision as its rival can replace lines that it spares without the detour. The manual allows that, but the test reports it if a line differs that is on none of the differing sides, as with seeds 220005383 and 340009349.
 
 **Test.** `the_histories_that_have_differed_agree` and `the_ended_stories_of_lists_pass` in `crates/client/tests/lines`, and the scripts `second-keep-spares-what-stands-beside-the-first.py`, `redo-of-a-kept-link-is-a-link.py` and `undo-of-a-kept-edit-is-the-same-after-a-detour.py`.
-For the later two, `keep-spares-the-rewrite-of-a-redone-entry.py` and `undone-files-lines-stay-out-when-a-kept-rewrite-is-undone.py`. Expected to fail: `second-keep-is-the-same-after-an-undone-decision.py`.
+For the later two, `keep-spares-the-rewrite-of-a-redone-entry.py` and `undone-files-lines-stay-out-when-a-kept-rewrite-is-undone.py`. One more was [mended later](undone-decision-passes-for-a-rival.md).
 
 **Cost.** An undo traces one more edit for each that a traced decision took. The budgets are unchanged.

@@ -1,8 +1,6 @@
 """A rewrites a line, and a keep of B's edit overrules that. D's edit, which left the line alone, then clashes with that keep and is kept.
 Wrong: A's rewrite is back, and the line that both the file and D had is gone. Right: it stays, or the keep is refused."""
 
-# Known issue: If you keep a held edit against an earlier keep, what that keep had overruled counts again, so a line that it brought back goes. The held side shows this, and the result counts the line under `removed`. Read the side first, or give the merged file. [broken promise]
-
 from story import *
 
 A, B, C, D = start("ABCD")

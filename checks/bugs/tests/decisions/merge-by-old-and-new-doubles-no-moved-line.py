@@ -1,4 +1,3 @@
-# Known issue: If two authors move one line to different places, a merge by `old` and `new` leaves it in both, and does not say so. Give the merged file. [wrong answer]
 """A decision by `old` and `new` leaves no line twice that both sides had only moved, on main or on a branch.
 
 Harm: a call runs twice, and the answer is "Landed" and does not say so. `--all` and `--tool` refuse the same result.

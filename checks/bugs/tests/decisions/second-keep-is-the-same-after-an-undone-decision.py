@@ -2,8 +2,6 @@
 Wrong: B's line goes. Right: it stays, as do the lines "of another edit that has been kept against the same rival" (conflicts.md).
 CONTROL=1 leaves the first decision out."""
 
-# Known issue: If you undo an `--all`, and then keep two held edits in turn against one rival, the second keep can remove the first one's lines. The result names them: land them again. [broken promise]
-
 from story import *
 
 A, B, C, D = start("ABCD")

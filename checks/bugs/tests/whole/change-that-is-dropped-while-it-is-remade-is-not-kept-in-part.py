@@ -1,4 +1,3 @@
-# Known issue: If someone drops or undoes a change while its `remake` runs, the remade files come back alone in a conflict, and keeping that puts a part of the change in the tree. Drop that conflict too. [broken promise]
 """Input: one node, and no fault. An agent renames a function in 70 files, with `remake`. Ada has changed one of them, so the agent's
 function is called for that one. It takes a moment, as a generator does, and after a second the change is listed as held. Ada drops
 it. The function returns. Then every conflict that is open is decided with "all".

@@ -1,4 +1,3 @@
-# Known issue: If your undo of a keep is held, someone decides the change again, and you give `--all` for the undo, that change's new files are emptied or deleted while its other lines stay. Drop the undo instead. [broken promise]
 """Input: one node, and no fault. B's change adds a call to a file and creates a library, which has the function. It is held, and C
 keeps it. C undoes that decision, but A has just edited the next line, so the undo is held. Two conflicts are open: the undo, and
 B's change again. D gives `--all` for B's change, or in a second story `--drop`, and then `--all` for the undo.

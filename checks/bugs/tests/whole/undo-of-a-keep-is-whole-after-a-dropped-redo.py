@@ -1,4 +1,3 @@
-# Known issue: If you undo a keep of a change that someone else tried to bring back by an undo, which was held and dropped, its new files go and its other lines stay. Read the result's `left`, and remove those by hand. [broken promise]
 """Input: one node, and no fault. B's change adds a call to `f` and creates `lib`, which has the function. It is held, C keeps it, and
 undoes that. Then two people bring it back at once: D keeps it again, and C undoes the undo, which is held. That is dropped.
 D then undoes the second keep.

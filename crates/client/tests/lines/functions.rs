@@ -229,7 +229,7 @@ fn play_all(kind: Kind, usual: u64) -> Counts {
 #[test]
 fn keeps_on_main_leave_whole_functions_and_are_seldom_refused() {
     let counts = play_all(Kind { on_branch: false, has_moves: false }, 200);
-    assert!(counts.keeps > 200 && counts.refused * 100 <= counts.keeps, "{counts:?}");
+    assert!(counts.keeps > 200 && counts.refused * 200 <= counts.keeps, "{counts:?}");
     // A search of a log would ask every node of a region.
     let all = counts.calls.values().sum::<usize>();
     assert!(!counts.calls.contains_key("log") && counts.calls["around"] <= counts.keeps, "{counts:?}");
@@ -239,7 +239,7 @@ fn keeps_on_main_leave_whole_functions_and_are_seldom_refused() {
 #[test]
 fn keeps_on_a_branch_leave_whole_functions_and_are_seldom_refused() {
     let counts = play_all(Kind { on_branch: true, has_moves: false }, 200);
-    assert!(counts.keeps > 200 && counts.refused * 100 <= counts.keeps, "{counts:?}");
+    assert!(counts.keeps > 200 && counts.refused * 200 <= counts.keeps, "{counts:?}");
 }
 
 #[test]

@@ -19,6 +19,7 @@ pub(crate) mod newcomers;
 pub(crate) mod remade_files;
 pub(crate) mod repeated_lines;
 pub(crate) mod replaced_lands;
+pub(crate) mod restored;
 pub(crate) mod routine;
 pub(crate) mod standing;
 pub(crate) mod treatment;

@@ -16,7 +16,7 @@ use crate::deciding::contest::{in_tree, sides};
 use crate::deciding::held_versions::Version;
 use crate::moves::across_files::{LineMoves, Move, Step};
 use crate::moves::changed_texts::changed;
-use crate::moves::company::pasted_in;
+use crate::moves::company::{indent, pasted_in};
 use crate::moves::elsewhere::{edit_in, taken};
 use crate::moves::in_decision::{ByText, shown};
 use crate::plan::facts::{Facts, Planning, Related, all};
@@ -142,7 +142,7 @@ impl Step {
         edits.retain(|id, edit| {
             // Work on a branch spends no gaps.
             let may_be_cut = |it: &Hunk| {
-                let is_enough = |paste: &End| 2 * removed_by(it) > paste.texts.len();
+                let is_enough = |paste: &End| removed_by(it) > usize::from(paste.texts.len() > 1);
                 it.spends.is_empty()
                     || removed_by(it) > 0 && it.lines.is_empty()
                     || pastes.iter().any(is_enough)
@@ -166,11 +166,18 @@ struct End<'s> {
     is_plain: bool,
 }
 
+impl End<'_> {
+    /// Whether deeper lines follow one with this text, as they do the first of a function.
+    fn is_headed_by(&self, text: &[u8]) -> bool {
+        self.lines.windows(2).any(|it| counted(&it[0]) == text && indent(counted(&it[1])) > indent(text))
+    }
+}
+
 impl LineMoves {
     /// Takes in what an edit has moved together with one of `others`, which are of other changes.
     ///
-    /// Two changes often have some line in common. So one hunk must have most of the edit's, or be wholly a part of it.
-    /// Within one file, [much](pasted_in) of either will do.
+    /// Two changes often have some line in common. So one hunk must have most of the edit's, or be wholly a part of it,
+    /// or share [much](pasted_in) with it.
     pub fn add_in_two_changes<'s>(&mut self, own: &Step, others: impl IntoIterator<Item = &'s Step>) {
         let ends = [false, true].map(|it| own.ends(it));
         for other in others {
@@ -182,15 +189,12 @@ impl LineMoves {
                 for (end, far) in plain.flat_map(|end| theirs[1 - side].iter().map(move |far| (end, far))) {
                     let shared = &end.texts & &far.texts;
                     let is_much = |it: &End| {
-                        shared.len() > 1
+                        (shared.len() > 1 || shared.iter().any(|text| it.is_headed_by(text)))
                             && pasted_in(it.lines.iter().map(|it| &it[..]), |it| shared.contains(it))
                                 .is_some()
                     };
                     let is_within = far.is_bare && shared == far.texts;
-                    if 2 * shared.len() > end.texts.len()
-                        || is_within
-                        || is_here && (is_much(end) || is_much(far))
-                    {
+                    if 2 * shared.len() > end.texts.len() || is_within || is_much(end) || is_much(far) {
                         let is_clean = is_within && (is_here || end.is_bare && end.texts == shared);
                         let found =
                             Move { left: vec![left], arrived: vec![arrived], is_clean, is_reset: false };

@@ -36,7 +36,7 @@ fn waits(edit: &Edit) -> bool {
 }
 
 /// Whether an undo's edit holds a settled one again. That of a held change waits by its claim, and names its original.
-fn holds_again(edit: &Edit) -> bool {
+pub(crate) fn holds_again(edit: &Edit) -> bool {
     waits(edit) || held_again(edit).is_some()
 }
 

@@ -183,6 +183,17 @@ impl Client {
             }
             _ => true,
         };
+        let is_orphan = |it: &ogv_core::Contender| {
+            takes && it.claimed && !it.in_tree && it.settles.iter().any(|(_, is_open)| !is_open)
+        };
+        let orphans = contenders(reading).filter(|it| is_orphan(it.1)).map(|it| it.0.edit.op).collect();
+        let is_remade = |it: &&Signed| it.op.claim().is_some_and(|claim| claim.first.is_some());
+        if let Some(later) = self.operations_for(reading, orphans).await?.values().find(is_remade) {
+            fail!(
+                Ambiguous, "{} is a part of a change that was decided while it was being made again", later.id.short();
+                "drop it, and make the change again if it is wanted"
+            );
+        }
         let mut lower = BTreeSet::new();
         for (view, conflict) in reading.case().files().filter(|(_, it)| takes && it.change.is_some()) {
             let all = conflict.contenders.iter().chain(&conflict.behind);

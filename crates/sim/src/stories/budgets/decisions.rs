@@ -141,3 +141,45 @@ fn so_it_does_on_a_file_with_a_long_history() {
 fn so_it_does_on_a_file_that_came_in_a_large_import() {
     check(Scene::Imported, [6.9, 11000.0, 23.0]);
 }
+
+/// The calls between a region's nodes for a keep against an insertion, which may be a paste, and for its outcome. The rival has
+/// made many changes since.
+fn calls_between(nodes: usize) -> f64 {
+    let (mut world, admins) = cluster(nodes, 1, Placement::Global, |world| {
+        found_at(world, Level::SUPPORTED, 0).unwrap();
+        (world.step, world.tuning.audit_interval) = (10, Duration::from_secs(24 * 60 * 60));
+    });
+    let admin = admins[0].clone();
+    let held = world.wait(0, async move {
+        let mut import = Draft::new();
+        import.create(Entry { path: "f".into(), mode: Mode::File }, lines("f"))?;
+        admin.land(import, "").await?;
+        let (file, mut rival) = (admin.read_path("f").await?, Draft::new());
+        rival.splice(&file, 5..5, "new\n")?;
+        admin.land(rival, "").await?;
+        for line in 0..50 {
+            admin.land(rewriting(&[&admin.read_path("f").await?], 100 + 2 * line, "later")?, "").await?;
+        }
+        Ok(admin.land(rewriting(&[&file], 5, "late")?, "").await?)
+    });
+    let (admin, mut held) = (admins[0].clone(), Some(held));
+    let shown = held.as_ref().map(|it| it.met[0].seen.clone()).unwrap();
+    let shown = world.wait(0, async move { Ok(admin.sides(&shown).await?) });
+    world.run_for(QUIET / 2);
+    let idle = [(); 3].map(|()| world.count(ROUND)[1]).into_iter().fold(f64::MAX, f64::min);
+    let counts = world.count_each(&admins[..1], |_, admin| {
+        let (op, seen) = (held.take().unwrap().op, shown.seen.clone());
+        async move {
+            anyhow::ensure!(!admin.choose(&seen, Choice::Keep(op.to_string()), "").await?.held);
+            anyhow::ensure!(!admin.outcome(op).await?.held);
+            Ok(())
+        }
+    });
+    counts[1] - idle
+}
+
+#[test]
+fn a_late_keep_and_its_outcome_ask_only_a_few_nodes_of_a_large_region() {
+    let calls = calls_between(16);
+    assert!(calls <= 14.0, "{calls}");
+}

@@ -97,3 +97,43 @@ pub(crate) fn refuse_cutting_up(versions: &[Vec<&Line>], merged: &[&Line], path:
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use ogv_core::split_lines;
+
+    use super::*;
+
+    const A: &str = "#[test]\nfn a() {\n    one();\n}\n";
+    const B: &str = "#[test]\nfn b() {\n    two();\n}\n";
+
+    fn passes(versions: &[&str], merged: &str) -> bool {
+        let all = Vec::from_iter(
+            versions
+                .iter()
+                .chain([&merged])
+                .map(|it| Vec::from_iter(split_lines(it.as_bytes()).map(Line::new))),
+        );
+        let mut all = Vec::from_iter(all.iter().map(Vec::from_iter));
+        let merged = all.pop().unwrap();
+        refuse_cutting_up(&all, &merged, &"f".into()).is_ok()
+    }
+
+    #[test]
+    fn a_function_that_nobody_has_changed_comes_out_whole() {
+        let (ab, ba) = (format!("{A}\n{B}"), format!("{B}\n{A}"));
+        assert!(passes(&[&ab, &ba], &ba) && passes(&[&ab, &ba], &format!("{A}{B}")));
+        assert!(!passes(&[&ab, &ba], &format!("{A}\n#[test]\n{B}")));
+        assert!(!passes(&[&ab, &ba], &ab.replacen("#[test]\n", "", 1)));
+        assert!(!passes(&[&ab, &ba], &A.replace("    one", &format!("{B}    one"))));
+    }
+
+    #[test]
+    fn one_that_two_have_changed_may_have_both_changes() {
+        let with = |lines: &str| format!("{}\n{B}", A.replace("}\n", &format!("{lines}}}\n")));
+        assert!(passes(
+            &[&with(""), &with("    x();\n"), &with("    y();\n")],
+            &with("    x();\n    y();\n")
+        ));
+    }
+}

@@ -204,7 +204,8 @@ impl Client {
     ) -> Result<()> {
         let named = Vec::from_iter(entries.values().map(|it| it.path.clone()));
         let mut undo = Box::pin(self.live().undoing_on_branch(held.id.op, &named)).await?;
-        if undo.draft.account.removed.is_empty() {
+        let is_its_own = |it: &Loss| rest.values().flatten().any(|edit| edit.id.op == it.source.edit.op);
+        if !undo.draft.account.removed.iter().any(is_its_own) {
             for (file, Entry { path, .. }) in entries.iter().filter(|it| !it.1.is_note()) {
                 let loss =
                     |it: &WorkEdit| Loss { path: path.clone(), source: it.source(), lines: it.own_lines() };

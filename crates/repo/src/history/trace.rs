@@ -142,15 +142,17 @@ impl<'a> Tracer<'a> {
         Ok(hunks)
     }
 
-    /// Follows both gaps back in turn, until one has the line that they share beside it.
+    /// Follows a gap back until it has the line beside it. An entry comes above a gap without spending it, so the lower gap
+    /// may name an earlier line. It is asked only if the upper one leads too far.
     fn between(&mut self, above: Slot, below: Slot) -> Bytes {
-        let mut gaps = [Some(below), Some(above)];
-        for side in (0..DEEPEST).map(|step| step % 2) {
-            let Some((edit, number)) = gaps[side] else { continue };
-            match self.made(edit).gaps.get(number as usize).map(|gap| gap[side].clone()) {
-                Some(Side::Line(line)) => return self.text(line),
-                Some(Side::AsBefore(earlier)) => gaps[side] = earlier,
-                None => break,
+        for (side, mut gap) in [(1, Some(above)), (0, Some(below))] {
+            for _ in 0..DEEPEST {
+                let Some((edit, number)) = gap else { break };
+                match self.made(edit).gaps.get(number as usize).map(|gap| gap[side].clone()) {
+                    Some(Side::Line(line)) => return self.text(line),
+                    Some(Side::AsBefore(earlier)) => gap = earlier,
+                    None => return UNKNOWN,
+                }
             }
         }
         UNKNOWN

@@ -210,7 +210,19 @@ impl Client {
         if let (true, Some((_, left))) = (chosen.files.is_empty(), merged.left.first()) {
             fail!(Ambiguous, "nothing was undone: {}", left.reason; "or undo its works one at a time");
         }
+        let merges = BTreeSet::from_iter(merged.parts.iter().map(|(_, merge)| merge.short().to_string()));
         let mut plan = self.undoing(chosen, paths, what).await?;
+        // On a branch, an author's or a label's works are only that branch's own.
+        if !merges.is_empty()
+            && let Err(error) = Box::pin(self.refuse_the_forbidden(&plan)).await
+        {
+            let is_protected = error.hint.as_ref().is_some_and(|it| it.contains("--branch"));
+            let hint = format!(
+                "take back each merge on a branch, with `ogv undo OP --branch NAME`, and the rest here by naming its paths; the merges are {}",
+                Vec::from_iter(merges).join(", ")
+            );
+            return Err(if is_protected { error.with_hint(hint) } else { error });
+        }
         plan.draft.account.left.extend(merged.left.into_iter().map(|(_, left)| (left, None)));
         self.name_lookalikes(&mut plan.draft).await?;
         Ok(plan)

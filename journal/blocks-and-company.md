@@ -52,3 +52,18 @@ The log is now searched last, and only for a hunk that the decision takes back. 
 On real nodes, another load of this project's functions then had none mangled and 2% refused, of 476 keeps on main and 450 on a branch. It had 9% and 12% refused before.
 
 A tester read the two older tests that this changed. The count's unit tests had become weaker, and were mended. `removal-just-below-a-change-is-shown-in-its-place.py` still checks its listing, but no longer where a keep restores a line.
+
+## Fewer refusals
+
+`real-functions.py` plays the same stories on real nodes. Of 1,884 keeps on main, 36 were refused, and 11 took out a function that both the file and the kept author had.
+
+| Cause of a needless refusal | About how many | Now |
+|---|---|---|
+| Whoever had last written in the place of a cut was taken for its maker. So their `#[test]` had been "both cut and written". | 12 | A line that stands in the cut's own place has not moved |
+| Two similar functions shared any five lines | 14 | They must share a head, or three quarters of one function. A short body under another head may not be lost, but may stand twice. |
+| The one key of all stories had just deleted the same function in another story's file | 5 to 14, by the order of the threads | As before. It is just what a move in two changes looks like. |
+
+[Sparing what an earlier keep had restored](bugs/keep-against-a-keep-removes-a-shared-line.md) first made things worse. It fired in one keep of 30, also where the held author had written in the very gap of the removal, and 13 keeps were refused as nothing gave the order of two functions.
+Now a shared gap shows that the removal was seen, and whole functions may stand in either order.
+
+With each story's lines made its own, 8 of 1,894 were then refused, five of them for that order, which was mended afterwards. As the script is, it was 22 of 1,890. None was mangled, and one shared function went.

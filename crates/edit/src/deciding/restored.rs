@@ -11,10 +11,11 @@ use ogv_core::{Contender, Edit, EditId, FileView, Hunk, OpId, Piece, Result, Sou
 use rustc_hash::FxHashSet;
 
 use crate::counting::merged_file::{counted, quoted};
+use crate::counting::torn::depth;
 use crate::deciding::contest::{copied_lines, in_tree, sides, subjects};
 use crate::deciding::held_versions::Version;
 use crate::drafting::rewrite::Rewrite;
-use crate::moves::company::pasted_in;
+use crate::moves::company::{indent, pasted_in};
 use crate::moves::elsewhere::{edit_in, taken};
 use crate::plan::facts::{Facts, Planning, all};
 use crate::predict::items;
@@ -156,6 +157,12 @@ impl<'a> Restoring<'a> {
     }
 }
 
+/// Whether some lines start at the margin, go deeper, and close every brace that they open.
+fn is_an_item(row: &[Line]) -> bool {
+    let mut indents = row.iter().map(|it| counted(&it.text)).filter(|it| !it.is_empty()).map(indent);
+    indents.next() == Some(0) && indents.any(|it| it > 0) && depth(row) == 0
+}
+
 impl Restored {
     /// How many of the lines that are `coming` go above a `row` of it. `old` tells those that have been in the file before.
     fn place(&self, row: &[Line], coming: &[Line], is_old: impl Fn(LineId) -> bool) -> Option<usize> {
@@ -171,6 +178,7 @@ impl Restored {
             // Whole paragraphs may stand in either order.
             (Some(true), Some(false)) => Some(coming.len()),
             (Some(false), Some(true)) => Some(0),
+            _ if is_an_item(row) => Some(coming.len()),
             _ => (!ids.into_iter().any(is_old)).then_some(0),
         })
     }

@@ -1,4 +1,3 @@
-# Known issue: If you keep a side on a branch, or all sides after a `regional` partition, the file can have lines that no side showed, or half of each side. Read the file afterwards. [wrong answer]
 """Harm: wrong answer. Promise: a decision "changes only what was shown to its author" (conflicts.md, rule 1), and on a branch a keep
 follows main's rules (branches.md).
 Steps: on a branch, B reads a file. A adds `leak(token)` two lines below B's line. C deletes that with the line above it.
@@ -37,4 +36,12 @@ except ogv.Error as refusal:
     scene(refusal.code == "ambiguous")
     left = refusal
 now = on(D).read("f").text.split()
-lab.verdict("leak(token)" not in now or any("leak(token)" in it for it in shown), "shown", shown, "file", now, "left", left)
+lab.verdict(
+    "leak(token)" not in now or any("leak(token)" in it for it in shown),
+    "shown",
+    shown,
+    "file",
+    now,
+    "left",
+    left,
+)

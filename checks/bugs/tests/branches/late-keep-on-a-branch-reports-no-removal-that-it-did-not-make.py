@@ -1,4 +1,3 @@
-# Known issue: If you decide or undo on a branch, `removed` can leave out an author, or name lines that stayed. Go by `ogv diff`. [wrong answer]
 """Harm: wrong answer. Promise: on a branch, as on main, a decision's "result is not `saved` if the contested lines have changed since they
 were listed" (branches.md), and `removed` says whose lines it took out of the tree (python.md).
 Steps: on a branch, B's edit of two places is held by A's of one. A bot lists the conflict. C deletes the line below B's other place.
@@ -33,4 +32,6 @@ write(C, f"1 2 {'c' if CONTROL else ''} 4 5 6 a1 a2 8 9")
 result = on(D).decide(conflict, keep="B", message="Keep")
 now = on(D).read("f").text.split()
 told = sum(it.lines for it in result.removed if it.author == "A")
-lab.verdict(not (told and "a1" in now), "saved", result.saved, "held", result.held, "removed of A", told, "file", now)
+lab.verdict(
+    not (told and "a1" in now), "saved", result.saved, "held", result.held, "removed of A", told, "file", now
+)

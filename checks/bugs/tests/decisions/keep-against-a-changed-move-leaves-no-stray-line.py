@@ -2,8 +2,6 @@
 Right: no line of it is left alone at the far end, or the keep is refused.
 CONTROL=1: A changes no line."""
 
-# Known issue: If someone moves a function and changes a line of it, a keep at its old place leaves that line alone at the new one. Remove it. [wrong answer]
-
 from story import *
 
 A, B, C = start("ABC")

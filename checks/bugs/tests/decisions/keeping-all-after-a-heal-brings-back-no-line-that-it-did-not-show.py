@@ -1,4 +1,4 @@
-# Known issue: If you keep a side on a branch, or all sides after a `regional` partition, the file can have lines that no side showed, or half of each side. Read the file afterwards. [wrong answer]
+# Known issue: If you keep all sides after a `regional` partition, the file can have a line that no side showed. Read the file afterwards. [wrong answer]
 """Harm: wrong answer. Promise: a decision "changes only what was shown to its author" (conflicts.md, rule 1).
 Steps: with `regional` placement, the west is cut off. In the east, A inserts `debug()`, B's rewrite of the next line is held, and B is kept,
 which removes `debug()`. The west makes several edits just below. After the heal the east's keep is held, in a conflict of its own that

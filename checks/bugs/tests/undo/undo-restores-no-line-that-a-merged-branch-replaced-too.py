@@ -1,4 +1,4 @@
-# Known issue: If you undo a change whose lines a merged branch has replaced too, the old lines come back in silence, or the result names whoever merged and not their author. Check with `ogv blame`. [wrong answer]
+# Known issue: If you undo a change whose lines a merged branch has replaced too, the old lines come back in silence. Check with `ogv blame`. [wrong answer]
 """Wrong answer: an undo brings back, in silence, a line that another author's merged branch has replaced too.
 
 Main and a branch both rewrite one line. The branch's conflict is decided with `--all`, and it is merged. Undoing main's change then

@@ -52,7 +52,7 @@ impl Made {
         let first = files.next()?;
         let extent = match BTreeSet::from_iter(files.filter(|it| *it != first)).len() {
             0 => Extent::of(first),
-            ..MOST_FILES_NEARBY => Extent::Several,
+            1..MOST_FILES_NEARBY => Extent::Several,
             _ => Extent::TooMany,
         };
         Some(Self { maker: Maker::of(signed), id, stamp: op.stamp, place, extent })

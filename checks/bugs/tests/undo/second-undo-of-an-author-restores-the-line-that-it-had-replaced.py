@@ -1,4 +1,4 @@
-# Known issue: If you undo work in a file that has had an undo before, the new undo can be held with no rival, or leave out a line that it should restore. Read the file afterwards. [wrong answer]
+# Known issue: If you undo work in a file that has had an undo before, the new undo can be held with no rival, leave out a line that it should restore, or leave an empty file. Read the file afterwards. [wrong answer]
 """Harm: wrong answer. Promise: where an operation replaced lines, undo "restores the old ones, with their authors, unless others have
 since rewritten all of the new ones" (conflicts.md).
 Steps: a runaway agent A replaces `check()` with `bad()`, and `undo --author A` takes that back. B, who read the file in between, adds a

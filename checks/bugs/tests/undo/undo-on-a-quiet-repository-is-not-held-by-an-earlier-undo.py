@@ -1,4 +1,4 @@
-# Known issue: If you undo work in a file that has had an undo before, the new undo can be held with no rival, or leave out a line that it should restore. Read the file afterwards. [wrong answer]
+# Known issue: If you undo work in a file that has had an undo before, the new undo can be held with no rival, leave out a line that it should restore, or leave an empty file. Read the file afterwards. [wrong answer]
 """Harm: wrong answer. Promise: an edit is held only if its author had not seen a rival, `held` means out of the tree, and a change to
 several files is "in the tree whole or not at all" (conflicts.md, commands.md).
 Steps: four changes land in turn, each in `f` and in `log`. A creates `f`, B and C edit it, and D deletes it. The operator undoes C,

@@ -404,8 +404,7 @@ impl Draft {
         );
         let is_theirs = is_uncreated
             || undo.is_undone(0)
-            || !rewrite.is_empty()
-                && (undo.stands_undone(0) || first_writers(view).any(|op| targets.contains(&op)));
+            || !rewrite.is_empty() && first_writers(view).any(|op| targets.contains(&op));
         let goes = is_theirs && is_emptied;
         let writer = delete.filter(|_| !goes).and_then(|delete| undo.later_writer(delete));
         left.extend(writer.map(|by| {

@@ -1,13 +1,0 @@
-# Three wrong answers of an undo
-
-Area: Undo
-
-**Found by** testers of undo and of the queue. (1) It named whoever had merged a branch as the one who changed a line. (2) It left an empty file when its last writer was undone after its creator. (3) Refused for a protected path, an undo by author hinted at a command that hinted back.
-
-**Cause.** (1) It named the signer of the edit, and not the credit that a merge carries. (2) It deleted a file only if the creation was among its own targets. (3) The hint was that of any write to such a path.
-
-**Fix.** It names the writer of the line that stands there. An emptied file goes if its creation stands undone. The hint lists the merges, to undo on a branch.
-
-**Test.** In `undo/`: `undo-names-the-author-who-has-changed-a-line-since.py`, `undo-of-all-who-wrote-in-a-new-file-leaves-no-empty-file.py` and `hint-of-a-refused-undo-by-author-leads-to-an-undo.py`.
-
-**Cost.** Two more calls for an undo by author or label that meets merged work.

@@ -205,12 +205,11 @@ impl Client {
         let named = Vec::from_iter(entries.values().map(|it| it.path.clone()));
         let mut undo = Box::pin(self.live().undoing_on_branch(held.id.op, &named)).await?;
         let is_its_own = |it: &Loss| rest.values().flatten().any(|edit| edit.id.op == it.source.edit.op);
-        if !undo.draft.account.removed.iter().any(is_its_own) {
-            for (file, Entry { path, .. }) in entries.iter().filter(|it| !it.1.is_note()) {
-                let loss =
-                    |it: &WorkEdit| Loss { path: path.clone(), source: it.source(), lines: it.own_lines() };
-                undo.draft.account.dropped.extend(rest[file].iter().map(loss));
-            }
+        undo.draft.account.removed.retain(|it| !is_its_own(it));
+        for (file, Entry { path, .. }) in entries.iter().filter(|it| !it.1.is_note()) {
+            let loss =
+                |it: &WorkEdit| Loss { path: path.clone(), source: it.source(), lines: it.own_lines() };
+            undo.draft.account.dropped.extend(rest[file].iter().map(loss));
         }
         // The undo of a directory's move covers the contested file too, if that is in there.
         if undo.draft.changes(contest.id) && contest.file.stuck.iter().all(|it| it.op == held.id.op) {

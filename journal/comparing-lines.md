@@ -30,7 +30,8 @@ The machine had three times as much work as cores, and its host took a fifth of 
 | Before | 182 | 414 | 474 | 1,070 |
 | Comparing waits, the window's aim, and shared pings | 526 | 313 | 284 | 1,122 |
 
-The kernel's share of east's time fell from 24% to 19% between those two. The three changes were not measured apart.
+The kernel's share of east's time fell from 24% to 19% between those two. In another pair, all processes sent 41 and 16 TCP segments for each landing.
+At a light load on twelve nodes that number did not change. The three changes were not measured apart.
 
 ## Options that were not built
 

@@ -401,6 +401,22 @@ async fn a_client_that_has_left_its_node_stands_in_no_long_line_abroad() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_call_that_has_come_home_to_a_long_line_leaves_again() {
+    let (script, client) = Script::start().await;
+    client.on_node(NodeId(2)).call(read_in(0)).await.unwrap();
+    script.pressures.lock()[1] = 100;
+    *script.moods.lock() = [Mood::Swamped; 6];
+    let began = Instant::now();
+    // By then its node's pressure has faded once.
+    let others_recover = async {
+        sleep(Duration::from_secs(7)).await;
+        [0, 2].into_iter().for_each(|node| script.moods.lock()[node] = Mood::Well);
+    };
+    tokio::join!(biased; client.call(read_in(0)), others_recover).0.unwrap();
+    assert!(began.elapsed() < Duration::from_secs(14), "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_call_that_is_put_off_comes_back_to_its_node_when_it_was_told_to() {
     let (script, client) = Script::start().await;
     script.moods.lock()[4] = Mood::Overloaded;

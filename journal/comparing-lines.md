@@ -15,6 +15,7 @@ The machine had three times as much work as cores, and its host took a fifth of 
 - **A call stays in a line for a second more than twice the wait elsewhere,** and not for 6 s. It is then told to come back, and its client looks for another node.
 - **A window is tight only in a general overload.** It begins at 90 ms of lateness, and aims at that. It aims lower, down to 20 ms, as the other regions' lines grow to a second, and to the length of its own.
   So a node on a bad host loses nothing to its window, a threefold burst gets the tight one that [it needs](what-a-burst-costs.md), and the region with the longest line gets the most room.
+- **Clients leave before the door shuts.** While another region has no wait, late landings only raise the pressure. They begin a window once that is full.
 - **The line's length may change by only 2 s a second.** It is the age of the next call, which jumped between 0 and 8 s from one tick to another.
 
 ## Results
@@ -32,6 +33,10 @@ The machine had three times as much work as cores, and its host took a fifth of 
 
 The kernel's share of east's time fell from 24% to 19% between those two. In another pair, all processes sent 41 and 16 TCP segments for each landing.
 At a light load on twelve nodes that number did not change. The three changes were not measured apart.
+
+On 24 machines at 30,000 a second, six lost 25 to 66% of their time to their hosts, and all of the load landed, through five faults. Much else had changed too.
+That build still shut the door first. It began about 170 windows in 15 minutes. In a sample of 24, landings were up to three times too late while the queues took under 20 ms as a rule.
+Each such window makes a line until the pressure has risen, so now clients leave first. That was not run at full size.
 
 ## Options that were not built
 

@@ -43,7 +43,7 @@ impl Hindrance {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Default)]
 pub struct Verdict {
     /// Above 1, they are too late.
     pub lateness: f64,
@@ -54,6 +54,11 @@ pub struct Verdict {
 }
 
 impl Verdict {
+    /// The seconds by which they are too late.
+    pub fn excess(&self) -> f64 {
+        (self.taken - self.allowed).max(0.0)
+    }
+
     /// How many of the calls `in_hand` would have let landings be on time, if they were not. It is no fewer than the best
     /// rate needs, as the last of a queue are late although few are left.
     pub fn bearable(&self, in_hand: f64) -> Option<f64> {

@@ -262,6 +262,25 @@ async fn late_landings_are_an_overload_sooner_if_the_node_is_busy() {
     }
 }
 
+/// A node on a bad host is on time with so many of its clients, and 150 ms late with more.
+#[tokio::test(start_paused = true)]
+async fn late_landings_send_clients_away_before_they_shut_the_door() {
+    for (elsewhere, bearable, has_window) in [(0, 0.6, false), (0, -1.0, true), (100, 0.6, true)] {
+        let door = Door::new();
+        let _places = Vec::from_iter((0..100).map(|_| door.place()));
+        door.note_wait_elsewhere(Some(Duration::from_millis(elsewhere)));
+        let mut has_had_one = false;
+        for probe in 0..1000 {
+            sleep(PROBE).await;
+            let is_late = probe >= 100 && 1.0 - f64::from(door.pressure()) / 100.0 > bearable;
+            door.note_landing(Duration::from_millis(if is_late { 220 } else { 70 }));
+            _ = (door.try_enter(Stage::Begun), door.tick());
+            has_had_one |= door.has_window();
+        }
+        assert_eq!(has_had_one, has_window, "{elsewhere} ms elsewhere, bearing {bearable}");
+    }
+}
+
 /// Syncs of 100 ms make landings take 300 ms more, of which some are past what a save and a read-back usually take.
 #[tokio::test(start_paused = true)]
 async fn a_slow_disk_shuts_no_door_however_busy_the_node_is() {
@@ -316,11 +335,15 @@ async fn a_line_sends_clients_away_although_the_window_keeps_the_queues_short() 
 /// Lines of so many seconds, at a full node whose landings have become 60 ms late.
 #[tokio::test(start_paused = true)]
 async fn a_window_is_tight_only_while_other_regions_have_lines_as_long() {
-    for (here, elsewhere, shrinks) in
-        [(4, Some(4), true), (2, Some(6), true), (4, None, true), (8, Some(1), false), (0, Some(0), false)]
-    {
+    for (here, elsewhere, shrinks) in [
+        (4, Some(4.0), true),
+        (2, Some(6.0), true),
+        (4, None, true),
+        (8, Some(1.0), false),
+        (0, Some(0.1), false),
+    ] {
         let mut window = Window::new(Instant::now());
-        window.elsewhere = elsewhere.map(Duration::from_secs);
+        window.elsewhere = elsewhere.map(Duration::from_secs_f64);
         let mut after = async |ticks, landing| {
             for _ in 0..ticks {
                 sleep(TICK).await;

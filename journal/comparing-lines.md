@@ -36,7 +36,7 @@ At a light load on twelve nodes that number did not change. The three changes we
 
 On 24 machines at 30,000 a second, six lost 25 to 66% of their time to their hosts, and all of the load landed, through five faults. Much else had changed too.
 That build still shut the door first. It began about 170 windows in 15 minutes. In a sample of 24, landings were up to three times too late while the queues took under 20 ms as a rule.
-Each such window makes a line until the pressure has risen, so now clients leave first. That was not run at full size.
+Each such window makes a line until the pressure has risen, so now clients leave first. With one of three nodes stopped for 60 ms in 110, the p99 was then 461 ms against 510, which is within the noise. It was not run at full size.
 
 ## Options that were not built
 

@@ -45,6 +45,14 @@ A model grouped them by the cause that each case's page states. The groups were 
 |---|---|
 | [What 0.7 starts from](what-0.7-starts-from.md) | Which work after 0.6.0 was kept, and why six of its scripts had failed |
 | [Disks that may lack the past](disks-that-may-lack-the-past.md) | When a group may speak for the time before its start |
+| [The full runs of 0.7](full-runs-of-0.7.md) | The brief's load on separate machines: every run, and where the time goes |
+| [Loads that do what users do](true-loads.md) | Three ways in which the benchmark was too kind, and what mending them cost |
+| [No watch replays](no-watch-replays.md) | Stored notices, and a token that is both exact and prompt |
+| [One budget for the past](one-budget-for-the-past.md) | Ranks, fair shares in processor time, and what they replaced |
+| [One cache, and past texts](one-cache-and-past-texts.md) | Why a steady load grew dearer, and what a checkout of the past costs now |
+| [Room for the hot file](room-for-the-hot-file.md) | The costs that followed its open conflicts, and those that still do |
+| [Comparing lines](comparing-lines.md) | Why clients stayed at a slow node, and when a window is tight |
+| [Security that is left](security-that-is-left.md) | Four holes that stay open, and the options that were weighed |
 | [Blocks and their company](blocks-and-company.md) | What ids decide in a keep, what text still does, and why most of the trial was left out |
 | [Weighing in bytes](weighing-in-bytes.md) | How a node bounds what a client can size, and what admission refuses for the smallest node |
 | [A push goes on from the last](further-pushes.md) | What a second push saves, why it closes last, and pushes that cross |

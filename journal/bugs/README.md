@@ -53,6 +53,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [An author hears of work that is dropped, undone or deleted](an-author-hears-of-lost-work.md)
 - [An older version of a file comes back, and a land reverts a colleague](an-older-version-comes-back.md)
 - [Another user's open file](another-users-open-file.md)
+- [A backup that lacks only the last edit before the clone lands](backup-that-lacks-only-the-last-edit.md)
 - [Backups of ignored files](backups-of-ignored-files.md)
 - [Changing a new file that has been decided](changing-a-decided-new-file.md)
 - [Changing a held new file](changing-a-held-new-file.md)
@@ -66,6 +67,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A discarded file gets the lines that a decision keeps](discarded-file-gets-the-lines-that-are-kept.md)
 - [Dropped line comes back once below a new line](dropped-line-comes-back-once-below-a-new-line.md)
 - [A copy has its own line twice, if a drop is reversed](dropped-line-that-comes-back-is-there-once.md)
+- [An edit beneath a volume takes back a sync](edit-beneath-a-volume.md)
 - [Empty files are no evidence of a move](empty-files-are-no-evidence.md)
 - [A copy's equal edit is not counted once](equal-edit-of-a-copy-is-not-counted-once.md)
 - [First and third lands that are kept double no line](first-and-third-lands-that-are-kept-double-no-line.md)
@@ -109,6 +111,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A new file gets no access list from above its directory](new-file-gets-no-access-list-from-above-its-directory.md)
 - [A working copy's new file does not stay behind in a moved directory](new-file-is-held-by-an-unseen-move.md)
 - [New files get their own ids](new-files-get-their-own-ids.md)
+- [A new volume with an older file takes back a land](new-volume-with-an-older-file.md)
 - [A partial clone cannot merge a held file that has moved out](partial-clone-merges-a-held-file-that-moved-out.md)
 - [A power cut after a land empties no file](power-cut-after-a-land-empties-no-file.md)
 - [Recalled edits follow a rename](recalled-edits-follow-a-rename.md)
@@ -118,6 +121,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [Rules outside a partial clone](rules-outside-a-partial-clone.md)
 - [Setting aside a file with a long name](setting-aside-a-long-name.md)
 - [Credentials with spaces around the sign](settings-with-spaces.md)
+- [A stale buffer reverts a colleague after its own edit has landed](stale-buffer-of-an-edit-that-has-landed.md)
 - [A switch leaves a branch that reuses a moved directory's name](switch-leaves-a-branch-that-reuses-a-moved-directorys-name.md)
 - [A switch loses nothing that a sync would keep](switch-there-and-back-keeps-a-new-file.md)
 - [A sync brought half of a merged branch's change](sync-brings-no-half-of-a-merged-branchs-change.md)
@@ -177,6 +181,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [An import does not make an exported move again](an-import-redoes-no-exported-move.md)
 - [An interrupted merge and a path that is used again](an-interrupted-merge-and-a-reused-path.md)
 - [An interrupted merge under people's work](an-interrupted-merge-under-peoples-work.md)
+- [Three marks in `.gitattributes` are lost in silence](attributes-that-mark-no-file.md)
 - [Git's revert spares what others wrote inside its block](bot-spares-lines-inside-a-block-that-git-reverts.md)
 - [A commit that is like an undone export](commit-that-is-like-an-undone-export-loses-nothing.md)
 - [Common settings of Git stop a push](common-settings-of-git-stop-a-push.md)
@@ -204,6 +209,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [No tag is exported with an outdated file](exported-tag-has-the-file-that-its-mirror-left-out.md)
 - [Exports after `bundle import`](exports-after-a-bundle.md)
 - [Exports of two branches](exports-of-two-branches.md)
+- [A file that a later push puts back loses main's edits](file-that-a-later-push-puts-back.md)
 - [A file that is renamed back is imported twice](file-that-is-renamed-back-is-imported-twice.md)
 - [Further pushes differ from their sum](further-pushes-differ-from-their-sum.md)
 - [Git's next commit after a merge by hand, or after an undo](git-commits-after-a-hand-merge-or-an-undo.md)
@@ -241,6 +247,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A killed first export blocks no later one](killed-first-export-blocks-no-later-one.md)
 - [A line that Git moves in a list is not lost](line-that-git-moves-in-a-list-is-not-lost.md)
 - [A line that Git moves twice outlives a merged export](line-that-git-moves-twice-outlives-a-merged-export.md)
+- [A merge doubles an entry whose commit came to main another way](merge-doubles-an-entry-that-came-another-way.md)
 - [A merge takes the credit for a change of over 4 MiB](merge-takes-no-credit-for-a-change-of-over-4-mib.md)
 - [A merge takes no credit for a large file](merge-takes-no-credit-for-a-large-file.md)
 - [A merged export brings back no removed entry](merged-export-brings-back-no-removed-entry.md)
@@ -344,6 +351,8 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A change held for a binary list cannot be kept](change-held-for-a-binary-list-cannot-be-kept.md)
 - [A change over a dropped one takes no half of another](change-over-a-dropped-one-takes-no-half-of-another.md)
 - [A change that is held again can be merged](change-that-is-held-again-can-be-merged.md)
+- [A function that changes on its way to another file is lost](changed-function-is-lost-between-files.md)
+- [A decision cuts up a function where others have moved](decision-cuts-up-a-moved-function.md)
 - [A decision that is made again brings back no deleted line](decision-made-again-brings-back-no-deleted-line.md)
 - [A decision that is made again takes no half of another change](decision-made-again-takes-no-half-of-another.md)
 - [A deletion survives a repeated decision](deletion-survives-a-repeated-decision.md)
@@ -359,6 +368,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [An entry lands below a last line that two regions have ended](entry-stays-above-a-last-line-that-two-have-ended.md)
 - [A held delete spares others' lines in a file that has been kept](held-delete-spares-lines-of-a-kept-file.md)
 - [A keep after an undone decision has wider sides](keep-after-an-undone-decision-has-wider-sides.md)
+- [A keep against a keep removes a line that both had](keep-against-a-keep-removes-a-shared-line.md)
 - [Keeping all adds no final newline](keep-all-adds-no-final-newline.md)
 - [Keeping all doubles no first line after a byte-order mark](keep-all-doubles-no-first-line-after-a-bom.md)
 - [Keep-all leaves out a line that its author deleted](keep-all-leaves-a-deleted-line-out.md)
@@ -369,6 +379,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A keep doubles a moved line that it puts back](keep-doubles-a-moved-line-that-it-puts-back.md)
 - [A keep doubles a line that a rival keep had moved](keep-doubles-no-line-that-a-rival-keep-had-moved.md)
 - [Keep in a list brings back no undone entry](keep-in-a-list-brings-back-no-undone-entry.md)
+- [A keep leaves the changed line of a moved function](keep-leaves-the-changed-line-of-a-move.md)
 - [A keep loses no line that was moved from another file](keep-loses-no-line-moved-from-another-file.md)
 - [A keep loses no line that changed places with another](keep-loses-no-line-that-changed-places-with-another.md)
 - [A keep loses a line that equals one that was moved on](keep-loses-no-line-that-equals-one-moved-on.md)
@@ -401,6 +412,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A list entry lands at level 0](level-0-list-entry-lands.md)
 - [List entries land when notices overflow](list-entries-land-when-notices-overflow.md)
 - [A list entry waits beside a removal that a heal has displaced](list-entry-beside-a-displaced-removal-lands.md)
+- [A merge by `old` and `new` doubles a moved line](merge-by-old-and-new-doubles-a-moved-line.md)
 - [A merge tool gets no joined lines](merge-tool-gets-no-joined-lines.md)
 - [A merge tool puts no markers in the tree](merge-tool-puts-no-markers-in-the-tree.md)
 - [Merged file drops no contender that came since](merged-file-drops-no-contender-that-came-since.md)
@@ -413,6 +425,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A second keep against one rival spares the first kept line](second-keep-against-one-rival-spares-the-first-kept-line.md)
 - [A second keep of a move swaps two other lines](second-keep-of-a-move-swaps-no-lines.md)
 - [A second keep spares the first against a removal](second-keep-spares-the-first-against-a-removal.md)
+- [`show` names the line above an entry](show-names-the-line-above-an-entry.md)
 - [A side that is kept at the third try has all its lines](side-kept-at-the-third-try-has-all-its-lines.md)
 - [A side shows a line twice that a merge has moved](side-shows-a-line-once-that-a-merge-has-moved.md)
 - [Stopped bot stops its tool](stopped-bot-stops-its-tool.md)
@@ -421,6 +434,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A tool is shown the lines that both decisions kept](tool-is-shown-the-lines-that-both-decisions-kept.md)
 - [Tool spares a line that was kept again](tool-spares-a-line-that-was-kept-again.md)
 - [Two authors who each drop their own edit leave a side](two-drops-leave-a-side.md)
+- [An undone decision passes for a rival](undone-decision-passes-for-a-rival.md)
 - [Union tool doubles no moved line in silence](union-tool-doubles-no-moved-line-in-silence.md)
 
 ### Large text
@@ -525,6 +539,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A side shows a line once that an undo put back beside an entry](side-shows-a-line-once-that-an-undo-put-back-beside-an-entry.md)
 - [A taken path does not stop the undo of a file's lines](taken-old-path-does-not-stop-lines.md)
 - [Two large changes are held again as two](two-large-changes-are-held-again-as-two.md)
+- [Two wrong answers of an undo](two-wrong-answers-of-an-undo.md)
 - [Text that was typed back is not doubled](typed-back-lines-are-not-doubled.md)
 - [An undo brings back an undone line that was moved](undo-brings-back-no-undone-line-that-was-moved.md)
 - [An undo brings back the file that a kept one replaced](undo-brings-back-the-file-that-a-kept-one-replaced.md)
@@ -683,19 +698,25 @@ This list is for searching. To read, start with [the causes in each area](../REA
 ### Crashes and limits
 
 - [A conflict beside much later text can be read](a-conflict-beside-much-text-can-be-read.md)
+- [A file could have two locks](a-file-had-two-locks.md)
 - [A hot file's conflict fits the client's memory](a-hot-conflict-fits-the-clients-memory.md)
 - [A hot file's conflict fits the node's memory](a-hot-conflict-fits-the-nodes-memory.md)
 - [A slow reader does not call the stash damaged](a-slow-reader-does-not-call-the-stash-damaged.md)
+- [A steady load falls behind by itself](a-steady-load-keeps-its-cost.md)
+- [A node of 1 GiB aborts with half of that free](arenas-keep-a-small-nodes-addresses.md)
 - [Edits that multiply lines are refused](backup-with-many-copies-restores.md)
 - [A bad rule stops no node](bad-rule-stops-no-node.md)
 - [Downloads that have begun finish](begun-downloads-finish.md)
 - [A branch says if it adds too many files for one merge](branch-that-adds-very-many-files-can-be-submitted.md)
+- [A busy cluster keeps its rate when its disks turn slow](busy-cluster-keeps-its-rate-when-its-disks-turn-slow.md)
 - [A claim's receipt proves no parent](claim-receipt-proves-no-parent.md)
 - [Connections leave files for the disk](connections-leave-files-for-the-disk.md)
 - [A copy of one of two blobs gives that blob](copy-of-one-of-two-blobs-gives-that-blob.md)
 - [A crafted bundle is refused quickly](crafted-bundle-is-refused-quickly.md)
 - [A crowded file keeps its pace](crowded-file-keeps-its-pace.md)
 - [Deep paths stop no node](deep-paths-stop-no-node.md)
+- [A directory that was once a file keeps its pace](directory-that-was-once-a-file-keeps-its-pace.md)
+- [A directory's conflicts at a tag keep their pace after a restart](directorys-conflicts-at-a-tag-keep-their-pace-after-a-restart.md)
 - [An edit of a note reads alike everywhere](edit-of-a-note-reads-alike-everywhere.md)
 - [A false blob stops only its file](false-blob-stops-only-its-file.md)
 - [A full log disk stops no node](full-log-disk-stops-no-node.md)
@@ -704,6 +725,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [HTTP drafts of many lines stop no node](http-drafts-of-many-lines-stop-no-node.md)
 - [The HTTP log of long messages fits in memory](http-log-of-long-messages-fits-in-memory.md)
 - [HTTP readers of a large branch fit in memory](http-readers-of-a-large-branch-fit-in-memory.md)
+- [HTTP splices of a long generated file abort a node](http-splices-of-a-long-generated-file.md)
 - [An undo or a pick by HTTP fits in memory](http-undo-and-pick-fit-in-memory.md)
 - [An undo by HTTP counts the operations that it reads](http-undo-counts-the-operations-it-reads.md)
 - [An idle node takes a large post](idle-node-takes-a-large-post.md)
@@ -711,6 +733,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [Inputs near the limits stop no node](inputs-near-the-limits-stop-no-node.md)
 - [Keys with many paths stop no node](keys-with-many-paths-stop-no-node.md)
 - [A large `.gitattributes` is read in part](large-gitattributes-is-read-in-part.md)
+- [A late pack costs only the conflicts that it has won](late-pack-costs-only-the-conflicts-that-it-has-won.md)
 - [The log works after wide changes](log-works-after-wide-changes.md)
 - [A long author name is refused](long-author-name-is-refused.md)
 - [A long chain of held edits is no quick read](long-chain-is-no-quick-read.md)
@@ -724,12 +747,17 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [An odd claim breaks no list](odd-claim-breaks-no-list.md)
 - [An edit of an older format across a seam reads alike everywhere](older-format-edit-across-a-seam-reads-alike-everywhere.md)
 - [An image that differs from its track stops no node](older-format-edit-across-a-seam-stops-no-node.md)
+- [One fleet's searches keep no other sponsor out](one-fleets-searches-keep-no-other-sponsor-out.md)
+- [An overload starves no region](overload-of-a-fleet-starves-no-region.md)
 - [A read of copied text stops no node](read-of-copied-text-stops-no-node.md)
 - [Readers of large files fit in memory](readers-of-large-files-fit-in-memory.md)
 - [Readers of one large file fit in memory](readers-of-one-large-file-fit-in-memory.md)
 - [A regenerated file stops no node](regenerated-file-stops-no-node.md)
 - [The repeat of a landed edit is not too large](repeat-of-a-landed-edit-is-not-too-large.md)
 - [Repeated directory moves are refused](repeated-directory-moves-are-refused.md)
+- [Saving a crowded file stops no other](saving-a-crowded-file-stops-no-other.md)
+- [Second copies have one budget](second-copies-have-one-budget.md)
+- [Several crowded files keep their pace](several-crowded-files-keep-their-pace.md)
 - [A slow download finishes](slow-download-finishes.md)
 - [A small node serves binaries](small-node-serves-binaries.md)
 - [Stored copies replay in little memory](stored-copies-replay-in-little-memory.md)
@@ -775,9 +803,11 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A node that starts first does not serve its wrong clock](node-that-starts-first-does-not-serve-its-wrong-clock.md)
 - [One of two equal tags wins](one-of-two-equal-tags-wins.md)
 - [One tag wins while a node is down](one-tag-wins-while-a-node-is-down.md)
+- [A packed key file lands, and a decoded password is recorded](packed-key-and-decoded-password.md)
 - [A program lands no plain secret](program-lands-no-plain-secret-that-no-rule-hides.md)
 - [A refused write does not land after a renewal](refused-write-does-not-land-after-a-renewal.md)
 - [A refused write does not land while a node is silent](refused-write-does-not-land-while-a-node-is-silent.md)
+- [A key calls a stale change just remade, and displaces old work](remade-change-displaces-old-work.md)
 - [A renewed agent stops with its sponsor](renewed-agent-stops-with-its-sponsor.md)
 - [A renewed key is told it expired while a region is lost](renewed-key-is-told-it-expired-while-a-region-is-lost.md)
 - [A renewed key keeps its conflicts](renewed-key-keeps-its-conflicts.md)
@@ -882,6 +912,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A repeated import keeps landed changes](repeated-import-keeps-landed-changes.md)
 - [A repeated import revokes the other cluster's key](repeated-import-revokes-the-other-clusters-key.md)
 - [A seat can be replaced after another has restarted](replace-works-after-a-restart.md)
+- [A replaced machine returns, and vouches for its old disk](replaced-machine-that-returns.md)
 - [A replaced node drops the old machine's monitor](replaced-node-drops-the-old-machines-monitor.md)
 - [A rescue holds no change that clashes with nothing](rescue-holds-no-change-that-clashes-with-nothing.md)
 - [A rescue is whole beside a cut-off node](rescue-is-whole-beside-a-cut-off-node.md)
@@ -894,6 +925,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A restore and an import keep a change that was landing](restore-and-import-keep-a-landing-change.md)
 - [A restore decides no old conflict](restore-decides-no-old-conflict.md)
 - [A restored cluster misses its data](restored-cluster-misses-its-data.md)
+- [`sync --restored` says that the cluster lacks work which it has](restored-copy-is-told-that-work-is-lacking.md)
 - [A restore never served if its data was moved onto a marked disk](restored-group-has-begun.md)
 - [A revoked admin stays out during a rescue](revoked-admin-stays-out-during-a-rescue.md)
 - [A revoked key stays out during a rescue](revoked-key-stays-out-during-a-rescue.md)
@@ -902,6 +934,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A saved land is not refused during an upgrade](saved-land-is-not-refused-during-an-upgrade.md)
 - [A second loss is accepted](second-loss-is-accepted.md)
 - [A slow export spares a newer backup](slow-export-spares-a-newer-backup.md)
+- [A starting node takes a mark](starting-node-takes-a-mark.md)
 - [A stopped import keeps revocations](stopped-import-keeps-revocations.md)
 - [An import that stops splits no change](stopped-import-splits-no-change.md)
 - [Surviving work is backed up after a loss](surviving-work-is-backed-up-after-a-loss.md)
@@ -971,6 +1004,9 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [Seats on old disks claim no complete answer](seats-on-old-disks-claim-no-complete-answer.md)
 - [Shards outlive their replica group](shards-are-served-with-a-node-down-in-each-region.md)
 - [Shards move when all their nodes are down](shards-move-when-all-their-nodes-are-down.md)
+- [A node that was away gets its share again](short-stall-leaves-no-node-without-shards.md)
+- [A slow node holds up no region while another has room](slow-node-holds-up-no-region-while-another-has-room.md)
+- [A slow node is given no shards](slow-node-is-given-no-shards.md)
 - [Small lists waited out an overload](small-lists-are-answered-in-an-overload.md)
 - [The smaller of two regions can be replaced](smaller-of-two-regions-can-be-replaced.md)
 - [A stand-in serves in a cut](stand-in-serves-in-a-cut.md)
@@ -1027,13 +1063,16 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [Changes land while one seat of the home is cut off or starting](changes-land-while-one-home-seat-is-cut-off-or-starting.md)
 - [A client works on in a partition after a change that the home saved](client-works-on-after-a-change-that-the-home-saved.md)
 - [A conditional change lands when its region stops answering](conditional-change-lands-when-its-region-stops-answering.md)
+- [Conditions and moves land again after a freeze](conditions-and-moves-land-again-after-a-freeze.md)
 - [Contended directory moves keep a cluster down after its faults](contended-moves-outlast-their-faults.md)
 - [A cut-off claim blocks nothing](cut-off-claim-blocks-nothing.md)
 - [A dead claim blocks nothing in a cut](dead-claim-blocks-nothing-in-a-cut.md)
 - [A dead claim is voided after an accepted loss](dead-claim-is-voided-after-an-accepted-loss.md)
 - [A dead client's failed condition leaves no conflict](dead-clients-failed-condition-leaves-no-conflict.md)
+- [A dead driver's attempts end at once](dead-drivers-attempts-end-at-once.md)
 - [A decision just after a heal splits a later change](decision-just-after-a-heal-splits-a-later-change.md)
 - [A decision or a posted change that fails over in a cut stays](decision-or-posted-change-that-fails-over-stays.md)
+- [Three decisions that split a change](decisions-split-a-change.md)
 - [A delayed remade change displaces nothing](delayed-remade-change-displaces-nothing.md)
 - [A drop is not voided with its file](drop-is-not-voided-with-its-file.md)
 - [A lone delete with `each_file` splits no change](each-file-delete-splits-no-change.md)
@@ -1053,6 +1092,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A condition sees a last-moment edit](if-unchanged-sees-a-last-moment-edit.md)
 - [An image names the rivals that its track does](image-names-the-rivals-that-its-track-does.md)
 - [A new directory spares an edited file](imported-directory-spares-an-edited-file.md)
+- [Changes that a reboot has interrupted block their files while a copy is down](interrupted-changes-block-their-files.md)
 - [Keeping a later change lands an earlier list entry](keeping-a-later-change-lands-an-earlier-list-entry.md)
 - [A kept change takes no half of one that is held again](kept-change-takes-no-half-of-one-held-again.md)
 - [A kept change takes no half of the one under it](kept-change-takes-no-half-of-the-one-under-it.md)
@@ -1189,6 +1229,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [Keeping a directory's move on a branch drops it](keep-of-a-directorys-move-on-a-branch-moves-its-files.md)
 - [A keep of a swap spares an edit between its records](keep-of-a-swap-spares-an-edit-between-its-records.md)
 - [Keeping a decision that has lost deletes both files of a path](keep-of-an-overruled-decision-on-a-branch-leaves-its-file.md)
+- [A keep on a branch gives what no side showed](keep-on-a-branch-gives-what-no-side-showed.md)
 - [A keep on a branch removes a third author's line unseen](keep-on-a-branch-removes-no-line-that-was-not-shown.md)
 - [A keep on a branch deletes a file that its conflict did not name](keep-on-a-branch-removes-only-what-was-shown.md)
 - [A keep on a branch ignored a later undo](keep-on-a-branch-repeats-no-undone-removal.md)
@@ -1271,6 +1312,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A repeated `protect` doubles a rule that it parts](repeated-protect-doubles-no-rule-that-it-parts.md)
 - [A repeated undo takes back another's removal](repeated-undo-of-merged-work-spares-a-later-removal.md)
 - [A rejection that is sent again keeps its answer](resent-rejection-keeps-its-answer.md)
+- [A result on a branch misstates what went](result-on-a-branch-misstates-what-went.md)
 - [A review file by file approves no unseen change](review-by-files-approves-no-unseen-change.md)
 - [A reviewer with a new key lifts their rejection](reviewer-with-a-new-key-lifts-their-rejection.md)
 - [Two decisions over a path delete both files](rival-decisions-on-a-branch-leave-a-file-at-the-path.md)
@@ -1342,14 +1384,18 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A bisection names the commit of imported history](bisection-names-one-commit-of-a-merged-branch.md)
 - [A bisection steps out of a stretch that cannot be tested](bisection-steps-out-of-an-untestable-stretch.md)
 - [Clients without retries wait their turn](clients-without-retries-wait-their-turn.md)
+- [A close is credited to who closed the branch](close-of-a-branch-is-credited-to-who-closed-it.md)
+- [An author hears that his branch was closed, whatever became of a namesake](closed-branch-is-told-despite-a-namesake.md)
 - [A cluster stays slow after a burst](cluster-stays-slow-after-a-burst.md)
 - [Contenders have one order at one token](contenders-have-one-order.md)
 - [A watch that has ended holds nothing](ended-watches-hold-nothing.md)
 - [An exact list of a decided change stays](exact-list-of-a-decided-change-stays.md)
 - [`find` goes by letters, and not by bytes](find-goes-by-letters.md)
 - [The first line keeps its author when its byte-order mark goes above](first-line-keeps-its-author-when-its-bom-goes-above.md)
+- [A file that comes with a shard is looked at](gained-file-is-not-passed-over.md)
 - [`grep` searches up to a very long line](grep-searches-up-to-a-long-line.md)
 - [An HTTP watch fails during an upgrade](http-watch-fails-during-an-upgrade.md)
+- [A late watcher hears of a hold on a busy file](late-watcher-hears-of-a-hold-on-a-busy-file.md)
 - [A list lacks a conflict that its token has](list-lacks-a-conflict-that-its-token-has.md)
 - [A list names each rival of a held change](list-names-each-rival-of-a-held-change.md)
 - [Lists and notices that were put together from two looks](lists-and-notices-between-two-looks.md)
@@ -1367,6 +1413,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [Two tags share a name while the first node is down](one-tag-wins-while-the-first-node-is-down.md)
 - [The pages of a log are the whole log](pages-of-a-log-are-the-whole-log.md)
 - [Python's watchers catch up without bringing the cluster down](python-watchers-catch-up-cheaply.md)
+- [Python watchers keep up on a hot file](python-watchers-keep-up-on-a-hot-file.md)
 - [A read at a time outlasts a misdated change](read-at-a-time-outlasts-a-misdated-change.md)
 - [A read at an operation has all that was acknowledged](read-at-an-operation-has-one-answer.md)
 - [A view that is built again tells no old news](rebuilt-view-tells-no-old-news.md)
@@ -1388,8 +1435,11 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A watch tells of a removal that was decided at once](watch-tells-of-a-quick-removal.md)
 - [A watch tells of an edit that was displaced and dropped unseen](watch-tells-of-displaced-and-dropped.md)
 - [A watch tells of every held edit in a crowded conflict](watch-tells-of-every-held-edit.md)
+- [A watcher hears an approval once](watcher-hears-an-approval-once.md)
+- [A watcher hears of a merge that a close lost to](watcher-hears-of-a-merge-that-a-close-lost-to.md)
 - [A watcher hears of a held change that wants his path](watcher-hears-that-a-kept-change-took-his-path.md)
 - [Watchers catch up without bringing the cluster down](watchers-catch-up-cheaply.md)
+- [Watchers recover from a restart, a rebalance or a heal with no replay](watchers-recover-with-no-replay.md)
 - [The widest held change is listed under its contested file](widest-held-change-is-listed-under-its-contested-file.md)
 
 ### The web page

@@ -52,6 +52,7 @@ A model grouped them by the cause that each case's page states. The groups were 
 | [One cache, and past texts](one-cache-and-past-texts.md) | Why a steady load grew dearer, and what a checkout of the past costs now |
 | [Room for the hot file](room-for-the-hot-file.md) | The costs that followed its open conflicts, and those that still do |
 | [Comparing lines](comparing-lines.md) | Why clients stayed at a slow node, and when a window is tight |
+| [No search in a decision](no-search-in-a-decision.md) | How a keep finds its rival's other changes on one node |
 | [Security that is left](security-that-is-left.md) | Four holes that stay open, and the options that were weighed |
 | [Blocks and their company](blocks-and-company.md) | What ids decide in a keep, what text still does, and why most of the trial was left out |
 | [Weighing in bytes](weighing-in-bytes.md) | How a node bounds what a client can size, and what admission refuses for the smallest node |

@@ -51,8 +51,8 @@ async fn read(cluster: &Running, token: &Token, file: EditId, wanted: Wanted) ->
         FileAnswer::View(view) => *view,
         FileAnswer::Image { head, update } => {
             Picture::updated(None, &update).unwrap().fill(*head, wanted.lines).unwrap()
-        FileAnswer::Crowded { .. } => panic!("these files have few conflicts"),
         }
+        FileAnswer::Crowded { .. } => panic!("these files have few conflicts"),
     }
 }
 

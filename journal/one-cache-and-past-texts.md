@@ -55,6 +55,8 @@ The changes were not measured one by one, but the counts tell them apart. In the
 **`fleet` still declines once its cache is full.** It was starved of processor time, so its open conflicts rose from the start, to 8,000. A contested track is never packed, and those came to 85 KB each.
 Lists also drew each conflicted file's image again for every page, which was about a tenth of the late profile. They keep it now, but that load has not been run since.
 
+**The script of the steady load passes only narrowly.** On the release build, with projects spread over nodes, it went from 3.6 patches to 6.7 and then 8.1, and fails if two windows in a row have doubled. It had reached 14 to 16, in half the time. The cost is flat only until the cache is full.
+
 At full size, in the tenth minute of `peak`, leaves served 97% or more of those files on all nodes but one, which had been restarted. They took 0.6 to 1.0 GB a node. Checkouts took 0.15 cores in the first 80 s, where an earlier run on twice the machines took 0.5.
 
 ## Wrong guesses

@@ -33,8 +33,8 @@ pub async fn edit(run: &Arc<Run>, who: usize, due: Instant, rng: &mut SmallRng) 
     let window = Some(line.saturating_sub(MARGIN)..line + MARGIN);
     let context = run.files.numbered(run.skew.file(run.skew.project(rng), rng));
     let mut view = agent.read(run, &[run.files.shared(Shared::Hot, window), context]).await?.remove(0);
-    if view.first_line == view.total_lines {
-        // The file has shrunk to end before the window.
+    while view.first_line == view.total_lines && view.total_lines > 0 {
+        // The file has shrunk to end before the window, and may do so again while a read waits.
         view = agent.read_one(run, run.files.shared(Shared::Hot, tail(view.total_lines))).await?;
     }
     let (added, total) = (rng.gen_range(1..=3), view.total_lines);

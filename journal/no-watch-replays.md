@@ -39,14 +39,15 @@ Without the last condition, a test of contended moves reduced four times the pat
 
 ## What it gained
 
-Four cores of a machine that was busy with builds, one run each. "Before" is from the release build of 0.6.0, and "after" from the `quick` profile.
+Four cores of a machine that was busy with builds, one run each. "Before" is from the release build of 0.6.0, and "after" from the release or the `quick` profile.
 
 | | Before | After |
 |---|---|---|
-| Python agents on the hot file: the watches' share of the calls' time | 82 to 88%, at 600 a second | 10.7% at 400 a second; 20% in a run where the agents were starved |
-| Held edits not told | 75 to 89% in 10 s | None of 1,301 and of 1,538 in 2 s |
+| Python agents on the hot file: the watches' share of the calls' time | 82 to 88%, at 600 a second | 10.7% at 400 a second, and 15.8% at 540, which was all that the agents' core could make. 20% when they were starved. The aim of 10% at 1,000 is missed. |
+| Held edits not told | 75 to 89% in 10 s | None of 5,811 in 2 s, in those three runs |
 | 3,000 watchers, 45 to 60 s after a rolling restart: calls for replays | 840 to 1,340 | None, and no replay in the whole run |
-| The same after a rebalance | 860 to 1,250 | None. 356 scans in the first 30 s. |
+| The same after a rebalance | 860 to 1,250 | The same |
+| The same after a `regional` heal | 4,290 to 5,230 | 25 scans of stored notices, and no replay |
 
 In the simulator an answer is one call, and an idle watcher costs one call and 171 bytes in two minutes, on three nodes.
 In a profile of the hot file, storing notices took 0.2% of the nodes' time. An answer costs about 300 µs, most of which we take to be the outline of its conflict and the write to the socket.

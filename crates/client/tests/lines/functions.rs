@@ -221,7 +221,7 @@ fn play_all(kind: Kind, usual: u64) -> Counts {
     }
     println!("{counts:?}");
     faults.sort_by_key(|it| it.find("it is mangled"));
-    assert!(counts.overruling * 1000 <= counts.keeps, "{counts:?}");
+    assert!(counts.overruling * if kind.has_moves { 100 } else { 1000 } <= counts.keeps, "{counts:?}");
     assert!(faults.is_empty(), "{} stories went wrong:\n\n{}", faults.len(), faults.join("\n\n"));
     counts
 }

@@ -67,4 +67,4 @@ A tester read the two older tests that this changed. The count's unit tests had 
 Now a shared gap shows that the removal was seen, and whole functions may stand in either order.
 
 With each story's lines made its own, 8 of 1,894 were then refused, five of them for that order, which was mended afterwards. As the script is, it was 22 of 1,890. None was mangled, and one shared function went.
-On fresh seeds with lines of their own, the last build refused 2 of 1,598, mangled none, and took out one shared function.
+On fresh seeds with lines of their own, the last build refused 2 of 1,598, mangled none, and took out one shared function. As the script is, it refused 5 of those.

@@ -10,4 +10,6 @@ Area: Decisions
 
 **Test.** `crates/client/tests/lines/functions.rs`.
 
+Of four such stories, two are now refused. An `--all` that leaves `#[test]` twice and a keep that doubles a function are still open, and were not traced.
+
 **Cost.** One more pass over the file, only where a contested text was written again.

@@ -1473,6 +1473,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [The scripts share their plumbing](scripts-share-their-plumbing.md)
 - [A second reading of the tests that changed after 0.6.0](second-reading-after-0.6.md)
 - [A second reading of the last changed tests](second-reading-of-the-mends.md)
+- [A second reading of the tests that the work on speed changed](second-reading-of-the-work-on-speed.md)
 - [The simulator, once it excused less](simulator-after-narrowing-its-excuses.md)
 - [Two stories failed in some builds](stories-that-failed-in-some-builds.md)
 - [A withdrawn decision is read back after its refusal](withdrawn-decision-is-read-back-after-its-refusal.md)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ogv_core::api::{Answer, Call, FileAnswer, Reply, Submission, Target};
+use ogv_core::api::{Answer, Call, Reply, Submission, Target};
 use ogv_core::{
     Body, Code, Edit, EditId, Entry, FileId, FileView, Hunk, Mode, Piece, Rename, Signed, Span, Token,
     Wanted, WantedConflicts, codec, limits,
@@ -47,12 +47,9 @@ async fn read(cluster: &Running, token: &Token, file: EditId, wanted: Wanted) ->
     let reply =
         cluster.ask(token, Call::read(Target::File(FileId(file)), wanted.clone())).await.unwrap().reply;
     let Reply::Answer(Answer::Files(mut files)) = reply else { panic!("{reply:?}") };
-    match files.remove(0).unwrap() {
-        FileAnswer::View(view) => *view,
-        FileAnswer::Image { head, update } => {
-            Picture::updated(None, &update).unwrap().fill(*head, wanted.lines).unwrap()
-        }
-        FileAnswer::Crowded { .. } => panic!("these files have few conflicts"),
+    match files.remove(0).unwrap().unpack().unwrap() {
+        (view, None) => view,
+        (head, Some(update)) => Picture::updated(None, &update).unwrap().fill(head, wanted.lines).unwrap(),
     }
 }
 

@@ -2,7 +2,7 @@
 """Full disks stop writes, and not reads, the status or backups, also after the nodes have been restarted.
 
 Two of the three seats fill their disks, as seats with the same data tend to. One land is tried, and is not confirmed.
-All three nodes are then killed and started again, as after a power cut. No disk has lost anything.
+All three nodes are then killed and started again: first plainly, and then as after a power cut. No disk has lost anything.
 
 Wrong: all three stay `starting` until someone makes room, as the seat that has room holds one pack which was never acknowledged,
 and which the others cannot copy. So `cat`, `cluster status` and `bundle export` all fail.
@@ -29,6 +29,9 @@ commands = ("cat", "f"), ("cluster", "status"), ("bundle", "export", "backup", "
 urls = ",".join(map(c.url, c.names))
 statuses = lambda: [run(*command, "--url", urls, "--timeout", "5")[0] for command in commands]
 any(statuses()) and unset("they failed before the restart")
+c.kill(*c.names)
+c.start(*c.names)
+until(lambda: not any(statuses()), 40) or verdict(False, "after a plain restart:", statuses())
 c.kill(*c.names)
 for node in c.names:
     clear_memory(c.data(node))

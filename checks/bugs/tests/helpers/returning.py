@@ -24,7 +24,7 @@ def judge_return(is_empty):
         is_saved = ogv.connect(c.url("north-1"), timeout=10).land(ogv.create("new", "text\n"), message="Add").saved
     except ogv.Error as error:
         is_saved = False
-        is_empty and error.retryable or unset(error)
+        is_empty and error.retryable and c.health("east-1") == "starting" or unset(error)
     c.kill("east-1", "north-1")
 
     shutil.rmtree(folder)

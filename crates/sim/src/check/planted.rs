@@ -2,6 +2,7 @@
 
 use ogv_core::branch::Act;
 use ogv_core::{Body, Pack, Placement};
+use rayon::prelude::*;
 
 use super::promises;
 use super::reviewed::lines_of;
@@ -12,16 +13,19 @@ use crate::{Cast, placement, scenario};
 fn verdict(
     cast: Cast,
     seeds: impl Iterator<Item = u64>,
-    spoil: impl Fn(&mut World, &[Pack]) -> bool,
+    spoil: impl Fn(&mut World, &[Pack]) -> bool + Sync,
 ) -> String {
-    for seed in seeds {
+    let run = |&seed: &u64| {
         let mut world = World::new(seed);
         let packs = scenario::play(&mut world, cast, scenario::Plot::Faults).unwrap();
-        if spoil(&mut world, &packs) {
-            return promises(&world, &packs).unwrap_err().to_string();
-        }
-    }
-    panic!("no run had anything to spoil");
+        spoil(&mut world, &packs).then(|| promises(&world, &packs).unwrap_err().to_string())
+    };
+    // A search can take hundreds of runs, so it makes a few at once.
+    let seeds = Vec::from_iter(seeds);
+    seeds
+        .chunks(8)
+        .find_map(|some| some.par_iter().find_map_first(run))
+        .expect("no run had anything to spoil")
 }
 
 #[test]

@@ -18,7 +18,7 @@ The interfaces replayed because their token promises no gap and no repeat, at an
 | Hold each notice until all views have passed it | A round of the region: 0.3 to 4 s | Holds up every notice of the region | Deciders would come late just when a node is slow. |
 | **A token that lags, and names what was told beyond it** | Nothing | Nothing, for 64 notices | Chosen. The token is about twice as long. |
 
-Only the last was built. A notice is named by a hash of what it says, which is the same in every view. The token's text starts with a cut that has all that was told, so it still works wherever a token does.
+Only the last was built. A notice is named by a hash of what it says. We took that to be the same in every view, [which was wrong](bugs/watcher-that-changes-region-hears-nothing-twice.md). The token's text starts with a cut that has all that was told, so it still works wherever a token does.
 
 ## Stored notices
 
@@ -56,6 +56,8 @@ In a profile of the hot file, storing notices took 0.2% of the nodes' time. An a
 
 - A notice takes about 300 bytes of the view's disk for good, by counting its fields.
 - If the region's view lacks a token's notices, the other regions are asked first, for up to 3 s each. That is so for every working copy's first `status` or `sync` after an upgrade.
-- Notices follow one view's order. A hold that ends with no decision, and that the view never had or had only within one large look, leaves none. A watcher that was told `held` by another view then never hears `decided`.
-  In the random test of views that was 3 of 625 cuts. No edit that still waits was ever missed.
+- Notices follow one view's order. A hold that ends with no decision, and that the view never had or had only within one large look, leaves none. A watcher that was told `held` by another view then never hears `decided`, unless its token still names that notice, as it does for a second or so.
+  In the random test of views that was 3 of 625 cuts.
+  Likewise, if a view had a hold before a partition, and never had in force the other side's decision of it, it has no notice for a token that has passed that decision. We read this in the code.
+  Both need the file compared at the token's cut, which is the replay, and a token does not say which view it came from.
 - A scope's step is an eighth of what it lacks. A fixed step was tried first, but each step walks its files' links back from the present, so the whole would cost the square of the backlog.

@@ -1,4 +1,3 @@
-# Known issue: If a `regional` heal overturns a decision, and your watch goes on in another region, it does not tell that the edit waits again. Go by `ogv conflicts --mine`. [wrong answer, race]
 """Ann is told `held` and `decided` in a region that is cut off. At the heal the decision loses to a whole change from the
 other side, and her edit waits again. She goes on at that side, whose view never had the decision in force, and is told.
 

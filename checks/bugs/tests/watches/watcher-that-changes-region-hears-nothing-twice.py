@@ -1,4 +1,3 @@
-# Known issue: If a watch goes on in another region, it can tell `held` again, even as its last word on a decided edit. Go by `ogv conflicts --mine`. [wrong answer, race]
 """Ann's watch tells her `held` and `decided` while west is down. West's view then takes both in one look, so its notices
 are not the same. She goes on there from her last token, and is told neither again.
 """

@@ -137,8 +137,11 @@ impl Contents {
         let earlier = numbers.range(..numbers.partition_point(|number| number < first)).rev();
         let floor = mark.as_ref().filter(|mark| !new.may_be_within(mark));
         let is_twin = |it: &Letter| {
-            (it.gist, it.notice.file, it.notice.edit.edit)
-                == (new.gist, new.notice.file, new.notice.edit.edit)
+            let has_word = new.gist.word.is_some()
+                && it.gist.word == new.gist.word
+                && new.to.iter().all(|key| key.is_none() || it.to.contains(key));
+            (it.gist == new.gist || has_word)
+                && (it.notice.file, it.notice.edit.edit) == (new.notice.file, new.notice.edit.edit)
                 && it.twin != *first
                 && !floor.is_some_and(|mark| it.is_within(mark))
         };
@@ -287,13 +290,19 @@ impl Mailbox {
             let (all, ahead) = (gists(letters.iter()), letters.iter().filter(|it| !is_past(it.1)));
             next.place = ahead.clone().next().map(|(number, _)| (self.id, *number)).or(next.place);
             // What another mailbox has told may be yet to come here.
-            let may_come = |gist: &&Gist| !all.contains(gist) && !done.is_some_and(|it| it.cut.covers(told));
-            next.heard = BTreeSet::from_iter(gists(ahead)).into_iter().collect();
+            let has_come = done.is_some_and(|it| it.cut.covers(told));
+            let may_come = |gist: &&Gist| !all.contains(gist) && !has_come;
+            // If it has not, or this has other words on the same edit, only an exact cut can tell what is news.
+            let doubted = cursor.in_doubt(&all);
+            let is_at_odds = has_come && !doubted.is_empty()
+                || all.iter().filter_map(|it| it.word).any(|word| doubted.contains_key(&word.op));
+            let mut named = BTreeSet::new();
+            next.heard = gists(ahead).into_iter().filter(|gist| named.insert(*gist)).collect();
             let room = MOST_HEARD.saturating_sub(next.heard.len());
             next.heard.extend(cursor.heard.iter().filter(may_come).take(room));
             let news = cursor.unheard(letters.iter().map(|it| it.1).zip(all.iter().copied()));
             let is_sure = rest.is_none() && !news.iter().any(|(letter, _)| letter.may_be_within(since));
-            (is_sure && next.heard.len() <= MOST_HEARD)
+            (is_sure && !is_at_odds && next.heard.len() <= MOST_HEARD)
                 .then(|| news.iter().map(|it| it.0.notice.clone()).collect())
         };
         match notices.filter(|_| dropped.is_none()) {

@@ -1,13 +1,13 @@
 //! An author's next notices. They come from the mailbox of one node, and where that cannot tell, from what the views
 //! have stored.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use ogv_core::api::{Gist, MOST_HEARD, Notice, NoticeCursor, Notices, Subject, Subscription};
+use ogv_core::api::{Gist, MOST_HEARD, Notice, NoticeCursor, Notices, Subject, Subscription, Word};
 use ogv_core::{OpId, RepoPath, Result, ShardSet, Token};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -84,6 +84,9 @@ impl<'a> Hearing<'a> {
                 return Ok(self.hand_over(update));
             }
         }
+        if !self.cursor.heard.is_empty() {
+            client.observe(&self.began)?;
+        }
         let exact = client.snapshot().await?;
         let found = exact.happened(self.subject(), self.cursor.since.clone(), ShardSet::ALL).await?;
         let update = self.take_all(&exact, found, &[]).await?;
@@ -135,8 +138,8 @@ impl<'a> Hearing<'a> {
         });
         while work.left != ShardSet::default() {
             let has_room = self.cursor.heard.len() + work.found.len() <= MOST_HEARD;
-            let news =
-                if has_room { sift(&self.cursor, self.scope, work.found.clone()).0 } else { Vec::new() };
+            let sifted = has_room.then(|| sift(&self.cursor, self.scope, work.found.clone(), &work.early));
+            let news = sifted.map(|it| it.news).unwrap_or_default();
             tokio::select! {
                 biased;
                 part = work.parts.try_next() => {
@@ -171,14 +174,19 @@ impl<'a> Hearing<'a> {
         // One that was told before older news of its edit is told again in its place.
         let is_overtaken = |(op, _): &&(OpId, Gist)| found.iter().any(|it| it.edit.edit.op == *op);
         let overtaken = Vec::from_iter(early.iter().filter(is_overtaken).map(|(_, gist)| *gist));
-        let (news, mut passed) = sift(&self.cursor, self.scope, found);
+        let Sifted { news, mut passed, unanswered } = sift(&self.cursor, self.scope, found, early);
         passed.extend(overtaken);
-        let update = exact.told(self.author, news.into_iter().map(|it| it.0).collect(), None).await?;
+        let mut update = exact.told(self.author, news.into_iter().map(|it| it.0).collect(), None).await?;
+        for word in unanswered.into_values() {
+            exact.set_right(self.author, word, &mut update).await?;
+        }
         self.client.observe(&exact.token())?;
         self.cursor.heard.retain(|gist| !passed.contains(gist));
         (self.cursor.since, self.cursor.place) = (exact.token(), None);
         (self.is_behind, self.catch_up) = (false, None);
-        Ok(Update { bookmark: exact.token().into(), ..update })
+        // What was told early lies beyond that cut.
+        let cut = if self.cursor.heard.is_empty() { exact.token() } else { self.client.token() };
+        Ok(Update { bookmark: cut.into(), ..update })
     }
 
     fn hand_over(&mut self, update: Update) -> Update {
@@ -188,13 +196,37 @@ impl<'a> Hearing<'a> {
     }
 }
 
-/// Of all notices since a cursor's cut, those within `scope`: the ones that it has not heard, and the gists of all.
-fn sift(
-    cursor: &NoticeCursor,
-    scope: &RepoPath,
-    mut all: Vec<Notice>,
-) -> (Vec<(Notice, Gist)>, BTreeSet<Gist>) {
+struct Sifted {
+    /// The notices that the cursor has not heard.
+    news: Vec<(Notice, Gist)>,
+    /// The gists that it needs no longer, if it moves on past all the notices.
+    passed: BTreeSet<Gist>,
+    /// The last words that another view gave it, on edits of which the notices say nothing.
+    unanswered: BTreeMap<OpId, Word>,
+}
+
+/// Of all notices since a cursor's cut, those within `scope`. What was told `early` may lie beyond them.
+///
+/// If another view told it of an edit otherwise, it goes on after the last word that it heard. If the notices do not
+/// have that, all of that edit's are news. Either way it ends on their last.
+fn sift(cursor: &NoticeCursor, scope: &RepoPath, mut all: Vec<Notice>, early: &[(OpId, Gist)]) -> Sifted {
     all.retain(|it| it.path.is_within(scope));
     let gists = Gist::in_turn(all.iter().map(|it| (it, Gist::of(it))));
-    (cursor.unheard(all.into_iter().zip(gists.iter().copied())), gists.into_iter().collect())
+    let known = Vec::from_iter(gists.iter().copied().chain(early.iter().map(|it| it.1)));
+    let (doubted, mut cursor) = (cursor.in_doubt(&known), cursor.clone());
+    let is_doubted = |gist: &mut Gist| gist.word.is_some_and(|word| doubted.contains_key(&word.op));
+    let mut passed = BTreeSet::from_iter(cursor.heard.extract_if(.., is_doubted));
+    let (mut unanswered, mut steps) = (doubted.clone(), BTreeMap::<_, Vec<Gist>>::new());
+    for (notice, gist) in all.iter().zip(&gists) {
+        if let Some(word) = gist.word.filter(|word| doubted.contains_key(&word.op)) {
+            unanswered.remove(&word.op);
+            steps.entry((notice.file, notice.edit.edit)).or_default().push(*gist);
+        }
+    }
+    for ((_, edit), steps) in steps {
+        let last = steps.iter().position(|gist| gist.word.as_ref() == doubted.get(&edit.op));
+        cursor.heard.extend(steps.into_iter().take(last.map_or(0, |at| at + 1)));
+    }
+    passed.extend(&gists);
+    Sifted { news: cursor.unheard(all.into_iter().zip(gists)), passed, unanswered }
 }

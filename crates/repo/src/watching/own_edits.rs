@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use ogv_core::api::{self, OpenConflict};
+use ogv_core::api::{self, OpenConflict, Word};
 use ogv_core::{Fate, FileView, OpId, Result, Token};
 use ogv_transport::in_order;
 
@@ -76,6 +76,26 @@ impl Snapshot {
         Ok(update)
     }
 
+    /// Adds to `update` how an edit stands at this cut, if it is the author's and the last word on it is no longer true.
+    #[ogv_core::boxed]
+    pub(super) async fn set_right(&self, author: OpId, word: Word, update: &mut Update) -> Result<()> {
+        let signer = self.operation(word.op).await?.op.author;
+        if !self.of_same_key(author, vec![signer]).await?.contains(&signer) {
+            return Ok(());
+        }
+        let (landed, op) = (self.outcome_then(word.op).await?, self.whole_of_edits(word.op).await?);
+        let held = landed.files.iter().find(|it| it.is_held());
+        let (happened, file, conflict) = match (word.waits, held, landed.files.first()) {
+            (false, Some(file), _) => (Happened::Held, file, landed.conflicts.first().copied()),
+            (true, None, Some(file)) => (Happened::Decided, file, None),
+            _ => return Ok(()),
+        };
+        let (file, path) = (file.view.file, file.path.clone());
+        update.notices.push(Notice { op, file, path, happened, conflict, by: None });
+        update.opened.extend(landed.met.into_iter().filter(|it| Some(it.id) == conflict));
+        Ok(())
+    }
+
     /// The contenders that an author's key has signed. Failing those, the merges of its work, each as that work.
     #[ogv_core::boxed]
     pub async fn contenders_of(&self, author: OpId, conflict: &Conflict) -> Result<Vec<Contender>> {
@@ -142,9 +162,9 @@ impl Snapshot {
         };
         let ops = BTreeSet::from_iter(notices.iter().map(|it| it.op).filter(|op| !wholes.contains_key(op)));
         wholes.extend(in_order(ops.into_iter().enumerate().map(whole).collect()).await?);
-        let mut told = HashSet::new();
-        notices.retain_mut(|notice| {
-            notice.op = wholes[&notice.op];
+        notices.iter_mut().for_each(|notice| notice.op = wholes[&notice.op]);
+        let (mut told, last) = (HashSet::new(), last_words(&notices));
+        notices.retain(|notice| {
             let path = (notice.happened == Happened::Removed).then(|| notice.path.clone());
             told.insert((
                 notice.op,
@@ -154,6 +174,18 @@ impl Snapshot {
                 notice.by.as_ref().map(|by| by.op),
             ))
         });
+        // One that waits again in the same conflict must not end as decided.
+        let kept = last_words(&notices);
+        notices.extend(last.into_values().filter(|it| kept[&it.op].happened != it.happened));
         Ok(notices)
     }
+}
+
+/// The last `held` or `decided` of each operation.
+fn last_words(notices: &[Notice]) -> BTreeMap<OpId, Notice> {
+    let mut last = BTreeMap::new();
+    for notice in notices.iter().filter(|it| matches!(it.happened, Happened::Held | Happened::Decided)) {
+        last.insert(notice.op, notice.clone());
+    }
+    last
 }

@@ -123,7 +123,25 @@ impl Conflicts {
             }
             all.push(it);
         }
-        let ends = shown[0].within(&all, since).into_iter().zip(shown[1].within(&all, now));
+        let mut known = shown[0].within(&all, since);
+        // A decision may be in force at the first cut that never was in this view, which then has no second hold to tell.
+        let lasts = all
+            .iter()
+            .enumerate()
+            .filter(|(_, it)| it.notice.opens() || !matches!(it.notice.fate, Fate::Open(_)));
+        let mut last = BTreeMap::new();
+        lasts.for_each(|(at, it)| _ = last.insert(it.notice.edit.edit, at));
+        for (edit, at) in last {
+            if known[at]
+                && all[at].notice.opens()
+                && matches!(shown[0].fates.get(&edit), Some(Fate::Settled(_)))
+            {
+                let wanted = Wanted { lines: Some(0..0), fates: vec![edit.op], ..Wanted::default() };
+                let fates = self.contents.visit(ix, now)?.state().view(&wanted)?.fates;
+                known[at] = !fates.iter().any(|(id, fate)| *id == edit && matches!(fate, Fate::Open(_)));
+            }
+        }
+        let ends = known.into_iter().zip(shown[1].within(&all, now));
         Ok(all
             .into_iter()
             .zip(ends)

@@ -58,6 +58,6 @@ In a profile of the hot file, storing notices took 0.2% of the nodes' time. An a
 - If the region's view lacks a token's notices, the other regions are asked first, for up to 3 s each. That is so for every working copy's first `status` or `sync` after an upgrade.
 - Notices follow one view's order. A hold that ends with no decision, and that the view never had or had only within one large look, leaves none. A watcher that was told `held` by another view then never hears `decided`, unless its token still names that notice, as it does for a second or so.
   In the random test of views that was 3 of 625 cuts.
-  Likewise, if a view had a hold before a partition, and never had in force the other side's decision of it, it has no notice for a token that has passed that decision. We read this in the code.
-  Both need the file compared at the token's cut, which is the replay, and a token does not say which view it came from.
+  Likewise, if a view had a hold before a partition, and never had in force the other side's decision of it, it has no notice for a token that has passed that decision.
+  [Both](bugs/watch-misses-what-its-new-view-never-had.md) need the file compared at the token's cut, which is the replay, and a token does not say which view it came from.
 - A scope's step is an eighth of what it lacks. A fixed step was tried first, but each step walks its files' links back from the present, so the whole would cost the square of the backlog.

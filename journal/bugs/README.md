@@ -1374,6 +1374,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [An exact list of conflicts stays the same](an-exact-list-stays-the-same.md)
 - [The start of an id is not taken for an age](an-id-is-not-taken-for-an-age.md)
 - [An author does not hear of a hold that only another region had](author-hears-of-a-hold-that-only-another-region-had.md)
+- [An author hears that a decided edit is held again](author-hears-that-a-decided-edit-is-held-again.md)
 - [An author hears that a decision gave his path away](author-hears-that-a-decision-gave-his-path-away.md)
 - [An author hears that a decision took back his removal](author-hears-that-a-decision-took-back-his-removal.md)
 - [The author of a merged branch hears what becomes of it](author-of-a-merged-branch-hears-of-a-removal.md)
@@ -1429,6 +1430,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A watch has every operation of a busy file](watch-has-every-operation-of-a-busy-file.md)
 - [A watch is right about a change that was still landing](watch-is-right-about-landing-changes.md)
 - [A watch just after a path's decision has no gap](watch-just-after-a-paths-decision-has-no-gap.md)
+- [A watch misses what its new view never had](watch-misses-what-its-new-view-never-had.md)
 - [A watch names a change as its landing did](watch-names-a-change-by-its-id.md)
 - [A node that catches up tells of the decisions that it missed](watch-tells-of-a-decision-after-catch-up.md)
 - [A watch tells of a dropped equal edit](watch-tells-of-a-dropped-equal-edit.md)
@@ -1438,6 +1440,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A watcher hears an approval once](watcher-hears-an-approval-once.md)
 - [A watcher hears of a merge that a close lost to](watcher-hears-of-a-merge-that-a-close-lost-to.md)
 - [A watcher hears of a held change that wants his path](watcher-hears-that-a-kept-change-took-his-path.md)
+- [A watcher that changes region hears nothing twice](watcher-that-changes-region-hears-nothing-twice.md)
 - [Watchers catch up without bringing the cluster down](watchers-catch-up-cheaply.md)
 - [Watchers recover from a restart, a rebalance or a heal with no replay](watchers-recover-with-no-replay.md)
 - [The widest held change is listed under its contested file](widest-held-change-is-listed-under-its-contested-file.md)

@@ -11,3 +11,5 @@ Found by a tester of watches, before the release. A watcher heard `held` and `de
 **Test.** `checks/bugs/tests/watches/watcher-that-changes-region-hears-nothing-twice.py`.
 
 **Cost.** An operation's id in the token for each recent `held` or `decided`. One scan of stored notices, and no replay, when two views differ.
+
+**Left.** In three random runs afterwards, 1 of 1,112 edits still ended on a repeated `held`, for the watcher that changes nodes at each update. We did not find why. One guess: a change's files have different rivals, so their holds have different hashes, while their decisions have one.

@@ -52,6 +52,7 @@ async fn read(cluster: &Running, token: &Token, file: EditId, wanted: Wanted) ->
         FileAnswer::Image { head, update } => {
             Picture::updated(None, &update).unwrap().fill(*head, wanted.lines).unwrap()
         }
+        FileAnswer::Crowded { .. } => panic!("these files have few conflicts"),
     }
 }
 

@@ -34,9 +34,10 @@ Meanwhile every node pays on every save (`node/src/ingest/staleness.rs`):
 
 **Inferred.** Those 621 were in doubt, and were the added 350 µs. That would be about 0.3 to 0.6 µs for each, which fits. No metric counts the attempts in doubt.
 
+**Done.** `Doubts::open` goes through them once for each cut of the view, and again when a review has found one in doubt. Its test counts 600 looks for 100 saves with 600 in doubt, where the scan made 60,000. The gain in time was not measured.
+
 **Proposed.**
 
-- Go through them once for each cut of the view, and not for each save.
 - Let `check_at_once` take the short way for a file that has no pending claim, as `View::check` does. Give `Checking` only the attempts that are pending on its file.
 - Count the attempts in doubt in `health/status.rs`.
 

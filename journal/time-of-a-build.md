@@ -3,7 +3,7 @@
 **Problem.** The install of 0.5.0 (`6101b967`) took over an hour of processor time, and any edit cost most of that again. Of 4,019 s, the last step took 2,226.
 It compiled the async code of other crates once more, and then thin link-time optimisation (LTO) went over the whole program.
 
-**Result.** The install takes 0.65 of that, so the aim of half is missed. [Performance](../docs/performance.md#building) has the figures.
+**Result.** The install takes 0.65 of that, so the aim of half is missed. [The figures of 0.6](figures-of-0.6.md#building) have the runs.
 
 ## Each change by itself
 

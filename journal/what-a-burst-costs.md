@@ -57,5 +57,5 @@ The evidence is thin. In turns, that held in two runs of three against one. **A 
 
 ## The result
 
-**The aim of 90% is still missed.** `04593fe9` landed 83 to 85% with `peak`, and 83 to 91% with `fleet`. [Performance](../docs/performance.md#one-machine) has the runs, whose script is `benches/final.py` in `d18bef2e`.
+**The aim of 90% is still missed.** `04593fe9` landed 83 to 85% with `peak`, and 83 to 91% with `fleet`. [The figures of 0.6](figures-of-0.6.md#past-the-limit) have the runs, whose script is `benches/final.py` in `d18bef2e`.
 What stands in the way is cost on a full machine. In the bursts above an operation of `peak` took about 1,310 + 740 µs in nodes and load, where [a steady 13,000](a-door-without-excuses.md#a-burst-on-one-machine) on those files had taken 1,169 + 577.

@@ -47,6 +47,7 @@ A model grouped them by the cause that each case's page states. The groups were 
 | [Disks that may lack the past](disks-that-may-lack-the-past.md) | When a group may speak for the time before its start |
 | [The full runs of 0.7](full-runs-of-0.7.md) | The brief's load on separate machines: every run, and where the time goes |
 | [Loads that do what users do](true-loads.md) | Three ways in which the benchmark was too kind, and what mending them cost |
+| [The convoy of claims](the-convoy-of-claims.md) | What grew when a few views lagged at full size, and the cures that are proposed |
 | [No watch replays](no-watch-replays.md) | Stored notices, and a token that is both exact and prompt |
 | [One budget for the past](one-budget-for-the-past.md) | Ranks, fair shares in processor time, and what they replaced |
 | [One cache, and past texts](one-cache-and-past-texts.md) | Why a steady load grew dearer, and what a checkout of the past costs now |

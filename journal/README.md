@@ -46,6 +46,7 @@ A model grouped them by the cause that each case's page states. The groups were 
 | [What 0.7 starts from](what-0.7-starts-from.md) | Which work after 0.6.0 was kept, and why six of its scripts had failed |
 | [Disks that may lack the past](disks-that-may-lack-the-past.md) | When a group may speak for the time before its start |
 | [The full runs of 0.7](full-runs-of-0.7.md) | The brief's load on separate machines: every run, and where the time goes |
+| [The promises of 0.7](promises-of-0.7.md) | Each run of the check, and the one case that broke |
 | [Loads that do what users do](true-loads.md) | Three ways in which the benchmark was too kind, and what mending them cost |
 | [The convoy of claims](the-convoy-of-claims.md) | What grew when a few views lagged at full size, and the cures that are proposed |
 | [No watch replays](no-watch-replays.md) | Stored notices, and a token that is both exact and prompt |

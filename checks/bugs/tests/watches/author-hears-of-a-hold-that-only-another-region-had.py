@@ -1,4 +1,4 @@
-# Known issue: If you list conflicts as a `regional` partition heals, one region can briefly show an edit as held, and `watch --mine` elsewhere says nothing. The edit stays in the tree: list again. [broken promise]
+# Known issue: If you list conflicts during a race, or as a `regional` partition heals, one region can briefly show an edit as held, and `watch --mine` elsewhere says nothing. The edit stays in the tree: list again. [broken promise]
 """In a partition, Bob lands three edits one upon another, and Ann two rivals of his first.
 
 While the cut heals, her region can have his first edit and not yet the others. At that cut it is held. His region has

@@ -11,3 +11,6 @@ Area: Decisions
 **Test.** `decisions/keep-against-a-keep-spares-a-line-that-both-have.py`, and `crates/client/tests/lines/functions.rs`.
 
 **Cost.** An edit does not record all that its author had read. So the lines also stay where that author had seen them go, but wrote somewhere else. A keep against a keep that restored lines reads a few more operations.
+
+**The fix refused too much.** Where ids could not order the row that stays and the old lines that come, it refused the keep. The history check met that in a file of plain lines, in one run of two, and it allows no keep of a held side to be refused.
+We did not give the check an excuse. If no line of either is indented or has a brace, the row now goes above, and the result names it. That order is a choice, but it loses nothing and can split no block. In nested text the keep is still refused.

@@ -163,6 +163,12 @@ fn is_an_item(row: &[Line]) -> bool {
     indents.next() == Some(0) && indents.any(|it| it > 0) && depth(row) == 0
 }
 
+/// Whether nothing is nested among some lines, so that no order of them puts one inside another's block.
+fn is_flat(lines: &[Line]) -> bool {
+    let texts = || lines.iter().map(|it| counted(&it.text));
+    texts().all(|it| it.is_empty() || indent(it) == 0) && !texts().flatten().any(|it| b"{}".contains(it))
+}
+
 impl Restored {
     /// How many of the lines that are `coming` go above a `row` of it. `old` tells those that have been in the file before.
     fn place(&self, row: &[Line], coming: &[Line], is_old: impl Fn(LineId) -> bool) -> Option<usize> {
@@ -179,7 +185,7 @@ impl Restored {
             (Some(true), Some(false)) => Some(coming.len()),
             (Some(false), Some(true)) => Some(0),
             _ if is_an_item(row) => Some(coming.len()),
-            _ => (!ids.into_iter().any(is_old)).then_some(0),
+            _ => (!ids.into_iter().any(is_old) || is_flat(row) && is_flat(coming)).then_some(0),
         })
     }
 }
@@ -211,4 +217,19 @@ impl Draft {
         self.name_staying(view, spared, "had been brought back by an earlier decision");
         Ok(())
     }
+}
+
+#[test]
+fn a_row_among_other_old_lines_is_refused_only_where_something_is_nested() {
+    let edit = EditId { op: OpId::default(), index: 0 };
+    let source =
+        Source { edit, author: OpId::default(), vouched: None, stamp: 0, receipt: Default::default() };
+    let restored = Restored { lines: Vec::new(), overruled: Default::default(), beside: Default::default() };
+    let has_place = |row: &str, coming: &str| {
+        let [row, mut coming] = [row, coming].map(|it| Line::new(it.as_bytes()));
+        coming.origin = Some((&source, 0));
+        restored.place(&[row], &[coming], |_| true).is_some()
+    };
+    assert!(has_place("pears\n", "apples\n"));
+    assert!(!has_place("    pear();\n", "    apple();\n") && !has_place("#[test]\n", "fn apple() {\n"));
 }

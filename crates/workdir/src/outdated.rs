@@ -52,6 +52,22 @@ impl Key {
         Self::of(&[b"/", &path.0[..]].concat())
     }
 
+    /// For the versions that the copy's own lands have replaced there. To go back to one is as a rule meant.
+    pub fn of_lands(path: &RepoPath) -> Self {
+        Self::of(&[b"//", &path.0[..]].concat())
+    }
+
+    /// For edits as they were before a sync merged them, until the file lands.
+    pub fn of_merges(path: &RepoPath) -> Self {
+        Self::of(&[b"////", &path.0[..]].concat())
+    }
+
+    /// For the user's own versions that count as outdated all the same: those of lands, once a volume may have brought
+    /// them back, and those of merges, once the file has landed.
+    pub fn of_own(path: &RepoPath) -> Self {
+        Self::of(&[b"///", &path.0[..]].concat())
+    }
+
     fn of(bytes: &[u8]) -> Self {
         Self(*Hash::of(bytes).0.first_chunk().expect("a hash is longer"))
     }

@@ -10,6 +10,8 @@ Each was written down before its run. One machine neither lands 30,000 operation
 |---|---|
 | A | Work on the past now has a budget, a watch needs no replay, and the hot file costs less. Do 24 machines of eight cores then hold `peak` at 30,000 a second, from empty to 80 million, through a crash, a power cut, a freeze, a slow disk and a lost disk? If not, which work grows, on which node? |
 | B | A fell behind when hosts took over half of four machines. Clients now leave a slow node sooner. Does that build hold to the end, if the machines that lose most are left out beforehand? |
+| C, D | With `global` and with `regional` placement, how soon is the backlog gone after `west` is cut off for 60 s at the full rate? |
+| E | Do 1,000 nodes, which share those machines, land, agree and recover with all 9,420 clients? At what rate? |
 
 ## Method
 

@@ -30,17 +30,20 @@ Their processors may differ twofold, and their traffic went through a tunnel tha
 
 Its build is `eb0f3a2a`, and its machines were as they came. The hosts took 12% of their time.
 
-**It landed all 30,000 a second for 32 minutes, through the five faults, and then fell behind.** Earlier runs on 192 cores had lasted 11 and 18. Its p99 was never under 500 ms for a whole minute, so it did not *hold*.
+**It landed all 30,000 a second for 32 minutes, through the five faults, and then fell behind.** Earlier runs on 192 cores had lasted 11 and 18. Its p99 was over 500 ms in every five minutes, so it did not *hold*.
 
-| Seconds | Landed a second | p99, ms | The nodes' cores | Reduced patches an operation | Open conflicts | Caches, GiB |
-|---|---|---|---|---|---|---|
-| 0 to 300 | 30,007 | 827 | 61.3 | 12.9 | 9,000 | 70 |
-| 760 to 895 | 29,995 | 565 | 66 | 12.2 | 26,000 | 133 |
-| 1,260 to 1,560 | 29,996 | 750 | 69 | 13.6 | 53,000 | 168 |
-| 1,620 to 1,920 | 30,000 | Up to 19,800 | 73.0 | 13.3 | 70,000 | 187 |
-| The last 300 | 24,089 | 118,000 | 83.6 | 17.6 | 84,000 | 205 |
+| Seconds | Landed a second | p99, ms | The nodes' µs an operation | Reduced patches for each | Open conflicts | Caches, GiB | Taken by hosts |
+|---|---|---|---|---|---|---|---|
+| 0 to 300 | 30,007 | 827 | 2,042 | 12.9 | 9,000 | 70 | 13% |
+| To 600 | 29,981 | 700 | 2,076 | 12.3 | 18,000 | 105 | 9% |
+| To 900 | 30,003 | 565 | 2,190 | 13.0 | 27,000 | 134 | 9% |
+| To 1,200 | 29,991 | 594 | 2,268 | 13.3 | 35,000 | 149 | 10% |
+| To 1,500 | 30,011 | 819 | 2,330 | 14.1 | 48,000 | 165 | 11% |
+| To 1,800 | 30,006 | 4,719 | 2,411 | 13.5 | 65,000 | 180 | 13% |
+| 1,620 to 1,920 | 30,051 | 1,737 | 2,429 | 13.3 | 71,000 | 187 | 13% |
+| To 2,220 | 24,089 | 85,459 | 3,471 | 17.6 | 82,000 | 205 | 19% |
 
-It ended with 84,613,174 operations and the same digests in every region. No answer was wrong, and no change was seen half applied. 1,728,094 operations were never begun, all at the end.
+It ended with 84,613,174 operations. Every region's digests equalled a full replay, and each had all 69 million whose acknowledgement was recorded. No answer was wrong, and no change was seen half applied. 1,728,094 operations were never begun, all at the end.
 Nine failed: six were not confirmed in 120 s and two were unfinished, all after it had fallen behind. One was the load's own mistake, as the hot file shrank between two reads. That is mended.
 
 | Around | p99, ms | Longest stall, s |
@@ -53,6 +56,34 @@ Nine failed: six were not confirmed in 120 s and two were unfinished, all after 
 | The lost disk, which served again after 172 s | 635 | 3.0 |
 
 So a fault's stall cannot be told from those that the hosts cause all the time.
+
+### The table
+
+This is from its 720th to its 1,020th second, while it was calm. The load sets the pace, so the limit is given in cores and in the time of a request.
+
+| | Measured | The limit | How the limit is counted |
+|---|---|---|---|
+| The nodes' processors, at 29,992 a second | 67 cores, or 2,221 µs an operation | 4.5 cores | [150 µs](a-ledger-of-the-nodes.md) for one signature, hash, compression and sync, applying in three regions, and the reads |
+| The tunnel | 21 cores, for 6.2 packets an operation | 7.5 cores | The nodes send two packets, at about 125 µs each. |
+| Written to disk | 420 MB/s | 110 MB/s | [1.2 KB](what-a-region-keeps.md) in each region |
+| A landing: the median; the slowest 1% | 112; 573 ms | 60; 200 ms | One round trip to the nearest other region. A change to several files takes two, which from `north` are 100 ms each. |
+| A decision: the median; the slowest 1% | 137; 877 ms | 60; 200 ms | The same |
+
+| Share of a machine's time | Computing, in `ogv` | Its system calls | Sending, in the tunnel | On disk | Taken by its host | Idle |
+|---|---|---|---|---|---|---|
+| The median of the 24 | 28% | 7% | 11% | 1% | 8% | 43% |
+| The third least idle, at 90% of them, which has `north`'s hot file | 37% | 8% | 9% | 1% | 19% | 26% |
+| The second, which has `east`'s | 44% | 9% | 14% | 0% | 8% | 26% |
+| The least idle | 31% | 8% | 9% | 1% | 31% | 21% |
+
+Idle machines wait for requests, and a request mostly waits for the other region. The profile is flat: on two busy nodes, reducing new patches took 18%, applying packs 9%, and writing to sockets 5%.
+Calls are about two fifths of the nodes' time. The dearest were reading back (4.7 cores), saving (4.3), reading (3.3) and reads between nodes (2.1). Checkouts took 0.4.
+
+| Phase | Half of the ten generators were done | 90% | The last | Why it was last |
+|---|---|---|---|---|
+| Importing 1.5 million files | 20 s | 36 s | 36 s | `north`'s two, which are furthest away |
+| Finding 69 million acknowledged operations in every region, beside the replay | 151 s | 162 s | 186 s | One of `north`'s, whose host had taken a fifth of its time |
+| Replaying 85 million in ten parts | 444 s | 546 s | 569 s | The last three are those whose hosts had taken most. A part takes about half an hour of processor time, so eight cores could do it in 230 s. |
 
 ### How it fell behind
 
@@ -79,3 +110,19 @@ These are seconds 280 to 460, at a generator of each region whose host took litt
 
 Changes to several files are 7.8% of the load, and 12.8% of them took over 500 ms. That alone is the 1%. Even the fastest take 100 ms more than their two round trips, against 40 on three nodes.
 We first took that for a third round trip. But it hardly grows with the distance, so it is more likely six waits for the feed's tick of 15 ms. The slow tenth have probably waited for a rival or been made again. Neither was measured.
+
+## Runs C and D: a partition
+
+The build is `54bf0331`, on the machines of A, each time on a new cluster. `west` and its clients were cut off from the 20th to the 80th second. **In neither run was the backlog gone by the end.**
+The hosts took 19 and 20% of the time, and over 60% from some generators, so these say what happens with little room to spare. Both ended with equal digests, and no answer was wrong.
+
+| | C: `global`, 30,000 a second | D: `regional`, 15,000 on 750,000 files |
+|---|---|---|
+| Landed a second while cut off | 19,714, of the 21,000 that the other two regions were offered | 15,108, with a p99 of 6.9 s. It had been 4.2 s before. |
+| Just after the heal | 19,265 for 50 s. `west`'s nodes caught up on up to 410,000 packs in all, and the others' clients fell behind too. | 6,093 for 30 s. 51,000 conflicts opened, and their authors heard of them after a median of 48 s. |
+| From then on | 33,529. The backlog fell from 1.17 million to 0.91 in a minute. | 13,890. The backlog stayed near 350,000, in `east` and `west`. |
+| Failed | None | 21,082, all as `no_majority`. That is about the number of `west`'s changes to several files in that minute. |
+| Displaced late | None | 35,263, as this placement allows |
+
+In both, notices and their recall were the dearest calls after the heal, at up to 10 cores. In C, the cut-off nodes spent 3.6 cores on saves that could not end, and on calls among themselves.
+D's nodes were half idle while its backlog stayed. We did not find what they waited for, and cannot tell it from the starved generators.

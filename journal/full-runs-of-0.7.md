@@ -126,3 +126,10 @@ The hosts took 19 and 20% of the time, and over 60% from some generators, so the
 
 In both, notices and their recall were the dearest calls after the heal, at up to 10 cores. In C, the cut-off nodes spent 3.6 cores on saves that could not end, and on calls among themselves.
 D's nodes were half idle while its backlog stayed. We did not find what they waited for, and cannot tell it from the starved generators.
+
+## Run E: 1,000 nodes
+
+The build is `54bf0331`, with 41 or 42 nodes on each of A's 24 machines, all started within ten seconds. **No node served in three minutes,** so no load was made.
+
+Each took under 90 MB, and the nodes and the tunnel kept half of most machines busy. Our layout had put all of a region's hubs on its first machine, which was full. That of `east` had 34,000 sockets, and had sent 7.5 million connection requests again, so most were being lost.
+Another machine had 20,000 and 2 million. We infer that nodes dial far more peers than their hubs, and faster than the tunnel could carry. It was not tried with the hubs spread, or with the nodes started a few at a time.

@@ -1012,6 +1012,7 @@ This list is for searching. To read, start with [the causes in each area](../REA
 - [A stand-in serves in a cut](stand-in-serves-in-a-cut.md)
 - [A level that a client was told of is admitted](told-level-is-admitted.md)
 - [Two broken links stop no search](two-broken-links-stop-no-search.md)
+- [Two copies of a node start at once](two-copies-of-a-node-start-at-once.md)
 - [Unasked layouts meet an older node's quorum](unasked-layouts-meet-an-older-quorum.md)
 - [A view in a cut retries a near holder](view-in-a-cut-retries-a-near-holder.md)
 - [A view is rebuilt from many streams](view-is-rebuilt-from-many-streams.md)

@@ -13,6 +13,7 @@
 
 use std::collections::BTreeMap;
 use std::process::Command;
+use std::sync::{Mutex, PoisonError};
 
 use serde_json::Value;
 use tempfile::TempDir;
@@ -35,8 +36,12 @@ fn unpack(name: &str) -> (TempDir, Ogv) {
 fn open(name: &str) -> (TempDir, Process, Ogv) {
     let (dir, ogv) = unpack(name);
     let digests: Value = serde_json::from_str(&ogv.read("digests.json")).unwrap();
+    // Copies of one node share its place in the machine's memory, and each clears that as it starts.
+    static STARTING: Mutex<()> = Mutex::new(());
+    let turn = STARTING.lock().unwrap_or_else(PoisonError::into_inner);
     let mut node = Process::start(&ogv, &SERVE);
     let ogv = ogv.with("OGV_URL", node.url());
+    drop(turn);
     assert_eq!(ogv.json(&["verify", "--at", digests["token"].as_str().unwrap()]), digests);
     assert_eq!(without_token(ogv.json(&["replay", "backup.bundle"])), without_token(digests));
     (dir, node, ogv)

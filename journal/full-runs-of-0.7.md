@@ -2,6 +2,9 @@
 
 These go on from [the last full runs](the-last-full-runs.md), with [the true loads](true-loads.md) and the method of [where the time goes](where-the-time-goes.md).
 
+**Result.** Run B landed all of 30,000 operations a second from empty to 81 million, on 192 cores and through five faults. None failed. Run A had fallen behind after 32 minutes, when hosts took over half of four machines.
+Neither *held*, as the p99 was never under 500 ms for five minutes. A partition's backlog did not drain in time, and 1,000 nodes did not start. All these runs took 552 core-hours.
+
 ## The questions
 
 Each was written down before its run. One machine neither lands 30,000 operations a second nor holds three regions' history, and 24 machines are the fewest whose disks do.
@@ -111,6 +114,30 @@ These are seconds 280 to 460, at a generator of each region whose host took litt
 Changes to several files are 7.8% of the load, and 12.8% of them took over 500 ms. That alone is the 1%. Even the fastest take 100 ms more than their two round trips, against 40 on three nodes.
 We first took that for a third round trip. But it hardly grows with the distance, so it is more likely six waits for the feed's tick of 15 ms. The slow tenth have probably waited for a rival or been made again. Neither was measured.
 
+## Run B
+
+Its build is `54bf0331`, and each fault came 9 s later than in A. We took 44 new machines, kept each busy for 20 s, and left out ten that had lost much to their hosts. That hardly helped: the rest lost 11%, against 12% in A.
+A's replay and runs C, D and E used the same pool of hosts during its first 20 minutes.
+
+**It landed everything, for all 35 minutes.** No operation failed or was missed, no answer was wrong, and no change was seen half applied. It ended with 81,488,212 operations. Every region's digests equalled a full replay, and each had all 67 million whose acknowledgement was recorded.
+
+| Seconds | Landed a second | p99, ms | The nodes' µs an operation | Reduced patches for each | Open conflicts | Caches, GiB | Taken by hosts |
+|---|---|---|---|---|---|---|---|
+| 0 to 300 | 29,938 | 16,515 | 1,968 | 12.9 | 14,000 | 71 | 13% |
+| To 600 | 30,038 | 35,652 | 2,194 | 12.6 | 26,000 | 105 | 12% |
+| To 900 | 30,002 | 631 | 2,240 | 13.2 | 26,000 | 136 | 10% |
+| To 1,200 | 30,001 | 651 | 2,265 | 14.2 | 33,000 | 151 | 11% |
+| To 1,500 | 29,998 | 602 | 2,251 | 12.3 | 42,000 | 166 | 10% |
+| To 1,800 | 29,990 | 733 | 2,273 | 13.0 | 53,000 | 179 | 10% |
+| To 2,100 | 29,997 | 4,145 | 2,298 | 12.9 | 63,000 | 192 | 11% |
+
+**The long waits were at single generators.** From the 170th to the 460th second, one lost 57% to its host and had a backlog of up to 136,000. The p99 of the other nine was 844 ms over the first ten minutes.
+In the last five, another lost 34%, and the other nine had 545 ms. No node put a call off then. We had not given the generators enough room for such hosts.
+
+For those first nine, the longest stall was 2.7 s at the crash, 5.3 at the power cut, 8.6 at the freeze, 9.8 on the slow disk and 3.0 at the lost one, against 2.2 s before any fault. The lost disk served again after 187 s.
+
+B does not show that what tipped A is cured. Nothing in its build acts on that convoy. We infer that it was spared because its hosts starved no group of nodes for as long.
+
 ## Runs C and D: a partition
 
 The build is `54bf0331`, on the machines of A, each time on a new cluster. `west` and its clients were cut off from the 20th to the 80th second. **In neither run was the backlog gone by the end.**
@@ -133,3 +160,18 @@ The build is `54bf0331`, with 41 or 42 nodes on each of A's 24 machines, all sta
 
 Each took under 90 MB, and the nodes and the tunnel kept half of most machines busy. Our layout had put all of a region's hubs on its first machine, which was full. That of `east` had 34,000 sockets, and had sent 7.5 million connection requests again, so most were being lost.
 Another machine had 20,000 and 2 million. We infer that nodes dial far more peers than their hubs, and faster than the tunnel could carry. It was not tried with the hubs spread, or with the nodes started a few at a time.
+
+## One machine
+
+`54bf0331` took turns with `4a4bdc1e`, which has the old load. [Performance](../docs/performance.md#one-machine) has the figures. At 12,000 a second, the old build took 968, 884 and 937 µs an operation, and the new one 975, 910 and 934.
+So the true load, which had cost 1,397, now costs what the kind one did.
+
+The burst of `benches/collapse.py` ran once for each load. `peak` landed only 58% of an assumed capacity of 14,000, where 0.6 had landed 83 to 85% with the old load. That capacity was too high: offered it on those 50,000 files, the cluster landed 12,483.
+Against that it is still only 65%. We have no profile of it, and did not run the old build in turn. The door and the load have both changed since.
+
+## What stands in the way
+
+- **The p99.** Changes to several files take 100 ms more than their round trips, and one in eight takes over 500 ms. The hosts add to that, and we could not tell the two apart.
+- **A node that cannot keep applying.** Clients leave it, but watchers and claims still wait for it. In A, nodes that were left with under three cores lagged though they saved nothing.
+- **96 cores.** The nodes keep 68 busy and the tunnel 21, and the profile is flat. It was not tried.
+- **Room to catch up.** At the full rate, these machines landed at most a quarter more. A minute's partition then takes minutes to drain.

@@ -3,7 +3,7 @@
 These go on from [the last full runs](the-last-full-runs.md), with [the true loads](true-loads.md) and the method of [where the time goes](where-the-time-goes.md).
 
 **Result.** Run B landed all of 30,000 operations a second from empty to 81 million, on 192 cores and through five faults. None failed. Run A had fallen behind after 32 minutes, when hosts took over half of four machines.
-Neither *held*, as the p99 was never under 500 ms for five minutes. A partition's backlog did not drain in time, and 1,000 nodes did not start. All these runs took 552 core-hours.
+Neither *held*, as the p99 was never under 500 ms for five minutes. A partition's backlog did not drain in time, and 1,000 nodes did not start. All these runs took 556 core-hours.
 
 ## The questions
 

@@ -67,6 +67,7 @@ A model grouped them by the cause that each case's page states. The groups were 
 |---|---|
 | [What old conflicts cost](what-old-conflicts-cost.md) | Versions that pushed tracks out of memory, and lists that asked every view for too much |
 | [A file with thousands of old conflicts](a-file-with-old-conflicts.md) | How a busy file lost its earlier versions, and why some news waits |
+| [The figures of 0.6](figures-of-0.6.md) | What was measured with the older, kinder loads |
 | [The last full runs](the-last-full-runs.md) | 30,000 a second on 48 machines: the table again, three more causes, and what stands in the way |
 | [Where the time goes at full size](where-the-time-goes.md) | 30,000 a second on 24 machines: the limit, the tail, and six costs that grew with the delay |
 | [What a full machine waits for](a-full-machine.md) | Too many workers, locks held without a core, and why 20,000 a second is still missed |

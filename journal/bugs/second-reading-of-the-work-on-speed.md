@@ -45,3 +45,6 @@ The new tests in Rust that judge by time use a paused or simulated clock.
 
 The restored copy's script demands that very refusal. The script of full disks restarts both ways. A refused land on a replaced machine must find it `starting`.
 The mark of the Python watchers excuses only their share, and the fleet's searches run alone. The other remedies were not made.
+
+Two changes came after this reading, and nobody else has read them. The tests of stored repositories [start their nodes in turn](two-copies-of-a-node-start-at-once.md).
+And the lie of a keep that is refused for nothing now picks a file that has not moved on. In one run a node's late hold had followed the first, so the lie was true, and the judge rightly passed it.

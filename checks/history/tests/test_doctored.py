@@ -356,7 +356,9 @@ def a_decision_is_withdrawn_for_no_reason(history, events):
 
 
 def refuse_a_keep(history, events, in_tree=True, has_moved_on=True):
-    sides = history.calls("sides")[0]
+    # A node's late hold can move a file on by itself.
+    is_still = lambda it: not history.has_moved_on(it["query"]["file"], it["query"]["at"], it["end"])
+    sides = next(it for it in history.calls("sides") if has_moved_on or is_still(it))
     conflict, query = sides["answer"]["items"][0], sides["query"]
     kept = next(each["edit"] for each in conflict["contenders"] if each["in_tree"] == in_tree)
     body = {"change": [{**query, "decide": {"conflict": conflict["id"], "keep": kept}}]}
